@@ -68,9 +68,11 @@ A write for each read would have let any client with a wrong key wear the cards 
 
 The first checker demanded a recovery without an operator even if one disk had several faults in a row. A rollback with a second fault can leave two forked logs and no third opinion, so the model says one fault until
 the repair. The simulator still injects those, checks that nothing acknowledged is lost, and lets an operator follow the guide.
+An independent review (by a model) found that too wide: after any rollback with a second fault, an erased disk could hide any stall. The operator may now act only while the two intact logs have forked.
+With the wider checker, seeds 0 to 99,999 had passed, with 3.9 million acknowledged writes and 276,000 disk faults; 28 rounds had needed `accept-loss` and 7 a blank disk.
 
 Each of these mutations fails the first 1,500 seeds: no witnessed revision (14 seeds), no confirmation of reads (51), no comparison after the checksum (53), no replacement of a failing member, no restriction of a
-lagging member's peers, and an election in the model that compares no logs. Without the check of a log's end, none of them fails, so only `LogThatEndsBeforeItsMarkerDoesNotVote` covers that.
+lagging member's peers, and an election in the model that compares no logs. Without the check of a log's end, none of them lost a write, so the simulator now checks directly that no member starts on a log that ends before its marker.
 
 [simulator.md](../docs/development/simulator.md#the-store) has the current run. Forks of unprotected writes remain: preventing them needs a protection for every token, or no service while a voter is down.
 

@@ -243,6 +243,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [two-damaged-voters](two-damaged-voters.md): With the logs of two voters damaged, the intact third waited for ever
 - [two-lagging-voters-elect-each-other](two-lagging-voters-elect-each-other.md): Two lagging voters elected each other, and the store stayed down
 - [two-replaced-coordinators-drop-streamed-tokens](two-replaced-coordinators-drop-streamed-tokens.md): A running survivor lost streamed tokens when the other two voters came back empty
+- [read-only-devices-keep-clients-retrying](read-only-devices-keep-clients-retrying.md): With read-only devices, a restart of a coordinator counted as safe, and clients then retried without end
+- [unverified-members-hide-fork](unverified-members-hide-fork.md): Two forked members that had never been verified waited for each other, even after a blank card
 - [uncommitted-entry-reports-false-fork](uncommitted-entry-reports-false-fork.md): A record with the checksum of an uncommitted entry made an intact voter count as forked
 - [unprotected-revocation-is-confirmed](unprotected-revocation-is-confirmed.md): `key revoke` confirmed a revocation that a rollback could lose
 - [vanished-peer-state-crashes-coordinator](vanished-peer-state-crashes-coordinator.md): A peer's contact that timed out between two lines crashed the coordinator

@@ -9,6 +9,7 @@
 #include "base/heap_trimmer.h"
 #include "base/physical_memory.h"
 #include "base/worker_pool.h"
+#include "coordinator/control/log/gated_store.h"
 #include "coordinator/control/log/request_log.h"
 #include "coordinator/health/health_exchange.h"
 #include "coordinator_node/changer_options.h"
@@ -22,7 +23,6 @@
 #include "station/station_directory.h"
 #include "station/transports.h"
 #include "store/etcd_store.h"
-#include "store/gated_store.h"
 
 namespace codedlm::coordinator_node {
 namespace {
@@ -136,7 +136,8 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
       {config.data_directory, !net::IsLoopbackHost(config.GetOwnAddress().host)});
   const api::ApiServer* running_api = nullptr;
   log_options.read_board = [&] { return ReadCoordinatorBoard(board, running_api); };
-  store::GatedStore gated_store(*store, self_check.MakeGate(control_loop, /*is_urgent=*/true));
+  coordinator::GatedStore gated_store(*store,
+                                      self_check.MakeGate(control_loop, /*is_urgent=*/true));
   const std::unique_ptr<coordinator::RequestLog> log =
       coordinator::RequestLog::Create(std::move(log_options), control_loop, gated_store,
                                       channels.GetChannel(kLogChannel), generator);

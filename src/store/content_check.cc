@@ -69,7 +69,7 @@ void ContentCheck::CompareNextReference() {
 void ContentCheck::CheckLaterEntries(Revision checked_revision) {
   const VoterStates voters = exchange_.GetVoterStates();
   const bool is_voter_absent = CountVotersInContact(voters) < voter_clients_.size();
-  const bool has_intact_peer = CountIntactVoters(voters) >= 2;
+  const bool has_intact_peer = CountVoters(voters, HasIntactData) >= 2;
   if (checked_revision < start_revision_ ? is_voter_absent || has_intact_peer
                                          : is_voter_absent && has_intact_peer)
     return StartDatabaseComparison();
@@ -119,10 +119,9 @@ void ContentCheck::ConcludeComparison(const DatabaseComparison& comparison) {
                               comparison.own_digest.revision()));
   }
   // Damage that was found after CheckLaterEntries explains the difference.
-  const bool has_damaged_voter = std::ranges::any_of(
-      voters, [](const auto* state) { return state != nullptr && state->is_damaged(); });
+  const bool has_damaged_voter = CountVoters(voters, &proto::MemberState::is_damaged) > 0;
   const bool is_alone = CountVotersInContact(voters) == voters.size() && dispute_.empty();
-  if ((has_damaged_voter || is_alone) && CountIntactVoters(voters) < 2 &&
+  if ((has_damaged_voter || is_alone) && CountVoters(voters, HasIntactData) < 2 &&
       !voters[own_id_]->has_legacy_marker()) {
     dispute_.clear();
     return on_done_({});

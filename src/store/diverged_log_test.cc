@@ -58,8 +58,8 @@ class DivergedLogTest : public RecoveryTest {
     if (fork.has_unconfirmed_record) online_device_count_ = 1;
     ASSERT_TRUE(RetryUntilSuccess([&] {
       GetStore(0).ProtectRevision(revision, [](const Status&) {});
-      return MemberDirectory(GetDisk(0)).ReadMarker() >= revision &&
-             MemberDirectory(GetDisk(1)).ReadMarker() >= revision &&
+      return MemberDirectory(GetDisk(0)).ReadStoredMarker().marker() >= revision &&
+             MemberDirectory(GetDisk(1)).ReadStoredMarker().marker() >= revision &&
              (!fork.has_unconfirmed_record || HasDeviceRecord(revision));
     }));
     StopAll();
@@ -103,7 +103,7 @@ class DivergedLogTest : public RecoveryTest {
     const Revision revision = CommitTransaction(GetStore(1), {.puts = {{"new", "new"}}});
     ASSERT_TRUE(RetryUntilSuccess([&] {
       GetStore(1).ProtectRevision(revision, [](const Status&) {});
-      return MemberDirectory(GetDisk(1)).ReadMarker() >= revision;
+      return MemberDirectory(GetDisk(1)).ReadStoredMarker().marker() >= revision;
     }));
     StopAll();
     online_device_count_ = device_count;

@@ -179,7 +179,8 @@ TEST_F(EpochChangeTest, VotersThatSwapTheirAddressesAllVoteAgain) {
   StartAll();
   ASSERT_TRUE(RetryUntilSuccess([&] {
     return std::ranges::all_of(coordinators_, [](const Coordinator& node) {
-      return GetMarkerEpoch(MemberDirectory(node.options.directory).ReadMarker()) > 0;
+      return GetMarkerEpoch(MemberDirectory(node.options.directory).ReadStoredMarker().marker()) >
+             0;
     });
   }));
   ExpectContents(ElementsAre(Key("a")));
@@ -222,7 +223,7 @@ TEST_F(EpochChangeTest, LimitReplacedDisksConfirmAWriteAfterAcceptLossWithoutDev
   for (const uint32_t id : {1, 2}) StartCoordinator(id);
   ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
   ASSERT_TRUE(RetryUntilSuccess(
-      [&] { return GetMarkerEpoch(MemberDirectory(GetDisk(0)).ReadMarker()) > 0; }));
+      [&] { return GetMarkerEpoch(MemberDirectory(GetDisk(0)).ReadStoredMarker().marker()) > 0; }));
   StopAll();
   online_device_count_ = device_count;
   for (const uint32_t id : {1, 2}) {

@@ -170,19 +170,13 @@ class SupervisedEtcdStore final : public EtcdStore {
 
   Status CheckFreeSpace() const override {
     const VoterStates voters = exchange_.GetVoterStates();
-    size_t usable_count = 0;
-    std::optional<uint32_t> full_id;
-    for (uint32_t id = 0; id < voters.size(); ++id) {
-      if (voters[id] == nullptr) continue;
-      if (voters[id]->lacks_space()) {
-        full_id = id;
-      } else {
-        ++usable_count;
-      }
-    }
-    if (!full_id || usable_count > voters.size() / 2) return {};
+    const auto full_voter = std::ranges::find_if(
+        voters, [](const auto* state) { return state != nullptr && state->lacks_space(); });
+    const size_t usable_count = CountVoters(voters, std::not_fn(&proto::MemberState::lacks_space));
+    if (full_voter == voters.end() || usable_count > voters.size() / 2) return {};
     return MakeError(StatusCode::kResourceExhausted,
-                     "the store's disk is nearly full on coordinator {}", *full_id);
+                     "the store's disk is nearly full on coordinator {}",
+                     full_voter - voters.begin());
   }
 
   Status CheckCommits() const override { return commits_.status; }

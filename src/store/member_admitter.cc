@@ -43,9 +43,7 @@ void MemberAdmitter::AdmitMembers() {
   }
   // A new member copies the leader's database.
   if (is_busy_ || !state_.is_leader() || !IsServing(state_)) return;
-  const bool has_learner = std::any_of(voters.begin(), voters.end(), [](const auto* state) {
-    return state != nullptr && state->is_learner();
-  });
+  const bool has_learner = CountVoters(voters, &proto::MemberState::is_learner) > 0;
   if (has_checked_urls_ && !has_learner && !FindJoiningVoter(voters)) return;
   is_busy_ = true;
   client_.ListMembers(guard_.WrapCallback([this](const Result<std::vector<EtcdMember>>& members) {
@@ -66,8 +64,7 @@ void MemberAdmitter::ChangeMembers(const std::vector<EtcdMember>& members) {
   has_checked_urls_ = true;
   const std::optional<uint32_t> joining_id = FindJoiningVoter(voters);
   // etcd allows one learner, so it is promoted, or removed if its coordinator is gone, first.
-  const auto learner = std::find_if(members.begin(), members.end(),
-                                    [](const EtcdMember& member) { return member.is_learner; });
+  const auto learner = std::ranges::find_if(members, &EtcdMember::is_learner);
   if (learner != members.end()) {
     const std::optional<uint32_t> id = FindMemberOwner(options_, voters, members, *learner);
     const proto::MemberState* state = id ? voters[*id] : nullptr;

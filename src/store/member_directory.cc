@@ -39,8 +39,8 @@ std::optional<std::string> ReadFilePayload(const fs::path& path, std::string_vie
   return std::string(ViewText(payload));
 }
 
-Bytes EncodeIntegerFile(std::string_view magic, int64_t value) {
-  return EncodeFile(magic, ViewBytes(std::span(&value, 1)));
+Status WriteIntegerFile(const fs::path& path, std::string_view magic, int64_t value) {
+  return WriteFileAtomically(path, {EncodeFile(magic, ViewBytes(std::span(&value, 1)))});
 }
 
 std::optional<int64_t> ReadIntegerFile(const fs::path& path, std::string_view magic) {
@@ -128,7 +128,7 @@ uint32_t MemberDirectory::ReadEpoch() const {
 }
 
 Status MemberDirectory::WriteEpoch(uint32_t epoch) const {
-  return WriteFileAtomically(GetDataDirectory() / "epoch", {EncodeIntegerFile(kEpochMagic, epoch)});
+  return WriteIntegerFile(GetDataDirectory() / "epoch", kEpochMagic, epoch);
 }
 
 std::optional<uint32_t> MemberDirectory::ReadOwner() const {
@@ -137,8 +137,7 @@ std::optional<uint32_t> MemberDirectory::ReadOwner() const {
 }
 
 Status MemberDirectory::WriteOwner(uint32_t coordinator_id) const {
-  return WriteFileAtomically(GetDataDirectory() / "owner",
-                             {EncodeIntegerFile(kOwnerMagic, coordinator_id)});
+  return WriteIntegerFile(GetDataDirectory() / "owner", kOwnerMagic, coordinator_id);
 }
 
 Status MemberDirectory::DiscardData() const {

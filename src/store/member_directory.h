@@ -34,14 +34,13 @@ class MemberDirectory {
 
   // Whether etcd would resume as an existing member, which it decides by its write-ahead log.
   virtual bool HasData() const;
-  // Returns 0 if there is no data, or the marker is missing or damaged.
-  Marker ReadMarker() const { return ReadStoredMarker().marker(); }
+  // The marker is 0 if there is no data, or both files are missing or damaged.
   virtual proto::StoredMarker ReadStoredMarker() const;
   virtual Status WriteMarker(const proto::StoredMarker& marker) const;
   // Returns an empty message if the file is missing or damaged.
   virtual proto::StoredTrust ReadTrust() const;
   virtual Status WriteTrust(const proto::StoredTrust& trust) const;
-  // Returns 0 as ReadMarker does.
+  // Returns 0 if there is no data, or the file is missing or damaged.
   virtual uint32_t ReadEpoch() const;
   virtual Status WriteEpoch(uint32_t epoch) const;
   // Returns nullopt if there is no data, or the file is missing or damaged.

@@ -19,7 +19,7 @@ class MemberDirectoryTest : public ::testing::Test {
     proto::StoredMarker marker;
     marker.set_marker(42);
     ASSERT_TRUE(directory_.WriteMarker(marker).IsOk());
-    ASSERT_EQ(directory_.ReadMarker(), 42);
+    ASSERT_EQ(directory_.ReadStoredMarker().marker(), 42);
   }
 
   void DamageFile(const std::string& name) {
@@ -37,10 +37,10 @@ TEST_F(MemberDirectoryTest, DamagedMarkerYieldsThePreviousOneAndTwoProveNothing)
   marker.set_marker(43);
   ASSERT_TRUE(directory_.WriteMarker(marker).IsOk());
   DamageFile("marker");
-  EXPECT_EQ(directory_.ReadMarker(), 42);
+  EXPECT_EQ(directory_.ReadStoredMarker().marker(), 42);
   EXPECT_TRUE(directory_.ReadStoredMarker().is_backup());
   DamageFile("marker.previous");
-  EXPECT_EQ(directory_.ReadMarker(), 0);
+  EXPECT_EQ(directory_.ReadStoredMarker().marker(), 0);
   EXPECT_TRUE(directory_.HasData());
 }
 
@@ -55,7 +55,7 @@ TEST_F(MemberDirectoryTest, DamagedMarkerForgetsNoEpochAndNoDamage) {
     marker.set_is_damaged(is_damaged);
     ASSERT_TRUE(directory_.WriteMarker(marker).IsOk());
     DamageFile("marker");
-    EXPECT_EQ(directory_.ReadMarker(), marker.marker());
+    EXPECT_EQ(directory_.ReadStoredMarker().marker(), marker.marker());
     EXPECT_FALSE(directory_.ReadStoredMarker().needs_new_cluster());
     EXPECT_EQ(directory_.ReadStoredMarker().is_damaged(), is_damaged);
   }
@@ -65,7 +65,7 @@ TEST_F(MemberDirectoryTest, MarkerWithoutDataProvesNothing) {
   CreateData();
   fs::remove_all(directory_.GetDataDirectory() / "member");
   EXPECT_FALSE(directory_.HasData());
-  EXPECT_EQ(directory_.ReadMarker(), 0);
+  EXPECT_EQ(directory_.ReadStoredMarker().marker(), 0);
 }
 
 TEST_F(MemberDirectoryTest, DiscardsTheMarkerWithTheData) {

@@ -79,9 +79,9 @@ void MemberMaintenance::CheckDatabase(const EtcdMemberStatus& status) {
   // A member whose database is still full raises its alarm again with the next write.
   for (const uint64_t member_id : status.space_alarm_member_ids) {
     const bool is_own = member_id == status.member_id;
-    const bool is_running = std::ranges::any_of(exchange_.GetVoterStates(), [&](const auto* state) {
-      return state != nullptr && state->voting_member_id() == member_id;
-    });
+    const bool is_running = CountVoters(exchange_.GetVoterStates(), [&](const auto& state) {
+                              return state.voting_member_id() == member_id;
+                            }) > 0;
     has_space_alarm |= is_own;
     if (is_own ? status.database_bytes <= quota_bytes / 2 : !is_running)
       client_.ClearSpaceAlarm(member_id, [](const Status&) {});

@@ -125,7 +125,8 @@ void MemberSupervisor::UpdateTimers() {
   const auto reset_timer = [&](TimePoint& start_time, bool is_timing) {
     if (was_paused || !is_timing) start_time = std::max(start_time, time);
   };
-  reset_timer(snapshot_.healthy_time, !state_.is_leader() && CountRunningVoters(voters) > 1);
+  reset_timer(snapshot_.healthy_time,
+              !state_.is_leader() && CountVoters(voters, &proto::MemberState::is_running) > 1);
   reset_timer(snapshot_.attached_time, IsLearnerWithoutQuorum(voters, own_id_));
   reset_timer(snapshot_.quorum_time, IsQuorumLost(voters, own_id_));
   reset_timer(snapshot_.incomplete_time,
@@ -146,9 +147,13 @@ void MemberSupervisor::ObserveHistory() {
       state_.is_running() && !HasLeader(voters) && snapshot_.time - start_time_ > kStableUptime;
   if (lacks_leader) state_.set_is_failing(false);
   CompareLogs(voters);
-  // Two running members without a leader can have forked after their markers, which then show it.
+  // Two running members that have no leader, or different databases, can have forked after their
+  // markers, which then show it.
+  const bool may_be_forked =
+      snapshot_.has_dispute ||
+      (lacks_leader && CountVoters(voters, &proto::MemberState::is_running) > 1);
   if (MayRaiseMarker(voters, own_id_) || marker_file_.GetMarker().is_backup() ||
-      (lacks_leader && CountRunningVoters(voters) > 1 && !state_.has_legacy_marker()))
+      (may_be_forked && !state_.has_legacy_marker()))
     marker_file_.RaiseMarker(latest_log_);
 }
 

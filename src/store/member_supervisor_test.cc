@@ -370,7 +370,7 @@ TEST_F(MemberSupervisorTest, UnwritableMarkerBlocksNoOtherVoter) {
   const Revision revision = CommitTransaction(GetStore(0), {.puts = {{"c", ""}}});
   GetStore(0).ProtectRevision(revision, [](const Status&) {});
   ASSERT_TRUE(testing::RunLoopUntil(
-      loop_, [&] { return MemberDirectory(GetDisk(0)).ReadMarker() >= revision; }));
+      loop_, [&] { return MemberDirectory(GetDisk(0)).ReadStoredMarker().marker() >= revision; }));
   StartCoordinator(2);
   SaveKey(2, "d");
 }

@@ -229,7 +229,8 @@ void MemberTrust::UpdateRequiredMarker(const VoterStates& voters) {
   }
   // The highest marker may be from unprotected writes that the other two voters have lost. They can
   // then never reach it, and its disk can be replaced only when both vote.
-  if (CountRunningVoters(voters) > 1 && !catch_up_time_) catch_up_time_ = loop_.GetTime();
+  if (CountVoters(voters, &proto::MemberState::is_running) > 1 && !catch_up_time_)
+    catch_up_time_ = loop_.GetTime();
   if (marker && catch_up_time_ && loop_.GetTime() - *catch_up_time_ > options_.stuck_timeout &&
       witnesses_.HasReadQuorum() && CountVotersInContact(voters) == voters.size()) {
     marker = std::min(*marker, FindMajorityMarker(voters, own_id_));

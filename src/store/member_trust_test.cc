@@ -83,7 +83,7 @@ TEST_F(MemberTrustTest, DiskOfAnotherStationWithALegacyMarkerOfALaterEpochIsRepl
   WriteLegacyMarker(1, /*epoch=*/1);
   StartAll();
   ExpectContents(ElementsAre(Key("own")));
-  EXPECT_EQ(GetMarkerEpoch(MemberDirectory(GetDisk(0)).ReadMarker()), 0);
+  EXPECT_EQ(GetMarkerEpoch(MemberDirectory(GetDisk(0)).ReadStoredMarker().marker()), 0);
 }
 
 TEST_F(MemberTrustTest, LegacyDiskOfAnotherEtcdClusterDoesNotReplaceTwoLegacyDisks) {

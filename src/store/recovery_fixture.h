@@ -45,7 +45,7 @@ class RecoveryTest : public EtcdClusterTest {
     // etcd can apply an entry before it has synced it, but syncs it before it applies the next.
     for (int index = 0; index < 2; ++index)
       CommitTransaction(GetStore(lagging_id), {.deleted_prefixes = {"absent"}});
-    ASSERT_LT(MemberDirectory(GetDisk(lagging_id)).ReadMarker(),
+    ASSERT_LT(MemberDirectory(GetDisk(lagging_id)).ReadStoredMarker().marker(),
               CommitTransaction(GetStore(0), {}));
   }
 
@@ -92,14 +92,14 @@ class RecoveryTest : public EtcdClusterTest {
     StartAll();
     for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
     SaveKey(0, "new");
-    const Marker marker = std::max(MemberDirectory(GetDisk(0)).ReadMarker(),
-                                   MemberDirectory(GetDisk(1)).ReadMarker());
+    const Marker marker = std::max(MemberDirectory(GetDisk(0)).ReadStoredMarker().marker(),
+                                   MemberDirectory(GetDisk(1)).ReadStoredMarker().marker());
     // The devices learn it within a second.
     RunLoopWithoutStall(std::chrono::milliseconds(1200));
     ASSERT_TRUE(HasDeviceRecord(GetMarkerRevision(marker)));
     // SaveKey guarantees only two markers, and a test uses the third disk as the newer one.
-    ASSERT_TRUE(
-        RetryUntilSuccess([&] { return MemberDirectory(GetDisk(2)).ReadMarker() >= marker; }));
+    ASSERT_TRUE(RetryUntilSuccess(
+        [&] { return MemberDirectory(GetDisk(2)).ReadStoredMarker().marker() >= marker; }));
     StopAll();
   }
 
@@ -188,7 +188,7 @@ class RecoveryTest : public EtcdClusterTest {
     uint32_t id = 0;
     EXPECT_TRUE(testing::RunLoopUntil(loop_, [&] {
       id = (id + 1) % 3;
-      return GetMarkerEpoch(MemberDirectory(GetDisk(id)).ReadMarker()) == 1;
+      return GetMarkerEpoch(MemberDirectory(GetDisk(id)).ReadStoredMarker().marker()) == 1;
     }));
     StopAll();
     for (Coordinator& node : coordinators_) node.options.coordinators = addresses;

@@ -517,8 +517,9 @@ TEST_F(RecoveryTest, NewVoterWritesNoMarkerOfAnEarlierEpochWhileTheSurvivorIsSil
   testing::RunLoopFor(loop_, std::chrono::seconds(2));  // Longer than a marker's update.
   learner->is_survivor_blocked = false;
   Marker marker = 0;
-  ASSERT_TRUE(RetryUntilSuccess(
-      [&] { return (marker = MemberDirectory(GetDisk(learner->id)).ReadMarker()) > 0; }));
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    return (marker = MemberDirectory(GetDisk(learner->id)).ReadStoredMarker().marker()) > 0;
+  }));
   EXPECT_GT(GetMarkerEpoch(marker), 0);
 }
 

@@ -23,9 +23,8 @@ RevisionCheck::RevisionCheck(const MemberContext& context, EventLoop::Task on_ve
 void RevisionCheck::CheckRevision() {
   if (round_) return;
   const VoterStates voters = exchange_.GetVoterStates();
-  const bool is_settled = !was_anomalous_ && std::ranges::all_of(voters, [](const auto* state) {
-    return state == nullptr || IsServing(*state);
-  });
+  const bool is_settled =
+      !was_anomalous_ && CountVoters(voters, IsServing) == CountVotersInContact(voters);
   if (loop_.GetTime() - round_end_time_ <
       (is_settled ? kSettledRoundInterval : kUnsettledRoundInterval)) {
     return;

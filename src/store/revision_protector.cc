@@ -87,10 +87,8 @@ void RevisionProtector::ProtectVisibleRevision() {
       time < next_visible_protection_time_) {
     return;
   }
-  const bool are_all_voting = std::ranges::all_of(
-      exchange_.GetVoterStates(),
-      [](const auto* state) { return state != nullptr && state->voting_member_id() != 0; });
-  if (are_all_voting) return;
+  const VoterStates voters = exchange_.GetVoterStates();
+  if (CountVoters(voters, &proto::MemberState::voting_member_id) == voters.size()) return;
   next_visible_protection_time_ =
       std::max(next_visible_protection_time_,
                time - kVisibleProtectionBurstCount * kVisibleProtectionInterval) +
@@ -159,8 +157,8 @@ void RevisionProtector::ReleaseWaiters() {
     witnesses_.ResetMarker();
     released_marker_ = 0;
   }
-  const bool is_voter_missing = std::ranges::any_of(
-      voters, [](const auto* state) { return state == nullptr || !state->is_running(); });
+  const bool is_voter_missing =
+      CountVoters(voters, &proto::MemberState::is_running) < voters.size();
 
   Marker urgent_marker = 0;
   VoterStates urgent_holders;

@@ -22,26 +22,24 @@ struct RecoveryRank {
   std::pair<uint64_t, uint64_t> log_end;  // The last term and index, as in a Raft election.
 };
 
-// Returns the highest value of `field` among the voters in contact.
-template <typename Value>
-Value FindMaximum(const VoterStates& voters, Value (proto::MemberState::*field)() const) {
-  Value maximum = 0;
+// Returns the highest value of `get_value` among the voters in contact.
+template <typename Getter>
+auto FindMaximum(const VoterStates& voters, Getter get_value) {
+  std::invoke_result_t<Getter, const proto::MemberState&> maximum = 0;
   for (const proto::MemberState* state : voters) {
-    if (state != nullptr) maximum = std::max(maximum, (state->*field)());
+    if (state != nullptr) maximum = std::max(maximum, std::invoke(get_value, *state));
   }
   return maximum;
 }
 
 // Records from before an accepted loss are ignored.
 Marker FindWitnessedMarker(const VoterStates& voters) {
-  Marker marker = 0;
-  for (const proto::MemberState* state : voters) {
-    if (state == nullptr) continue;
-    marker = std::max(
-        marker, RebaseMarker(state->witnessed_marker(), FindValidEpoch(voters), FindEpoch(voters)));
-  }
-  return marker;
+  return FindMaximum(voters, [&](const auto& state) {
+    return RebaseMarker(state.witnessed_marker(), FindValidEpoch(voters), FindEpoch(voters));
+  });
 }
+
+bool HasMarker(const proto::MemberState& state) { return state.marker() > 0; }
 
 uint64_t GetMarkerTerm(const proto::MemberState& state) {
   const auto& starts = state.term_starts();
@@ -60,9 +58,8 @@ uint64_t FindRequiredTerm(const VoterStates& voters) {
     if (term == 0 || record.term_start().term() < term) term = record.term_start().term();
   }
   // The record can be a late one from a history that a trusted majority has replaced.
-  const auto earlier_count = std::ranges::count_if(voters, [&](const auto* state) {
-    return state != nullptr && IsVoting(*state) && state->marker() >= marker &&
-           GetMarkerTerm(*state) < term;
+  const size_t earlier_count = CountVoters(voters, [&](const auto& state) {
+    return IsVoting(state) && state.marker() >= marker && GetMarkerTerm(state) < term;
   });
   return earlier_count > 1 ? 0 : term;
 }
@@ -75,20 +72,15 @@ Marker LimitMarkerByTerm(const VoterStates& voters, Marker marker, uint64_t term
 }
 
 Marker FindHighestEffectiveMarker(const VoterStates& voters) {
-  Marker marker = 0;
-  for (const proto::MemberState* state : voters) {
-    if (state != nullptr) marker = std::max(marker, FindEffectiveMarker(voters, *state));
-  }
-  return marker;
+  return FindMaximum(voters, [&](const auto& state) { return FindEffectiveMarker(voters, state); });
 }
 
 // The highest marker of an intact disk, and the highest that any disk or device has.
 proto::StoreLoss CompareIntactMarkers(const VoterStates& voters) {
   proto::StoreLoss markers;
-  for (const proto::MemberState* state : voters) {
-    if (state != nullptr && HasIntactData(*state))
-      markers.set_kept_marker(std::max(markers.kept_marker(), FindEffectiveMarker(voters, *state)));
-  }
+  markers.set_kept_marker(FindMaximum(voters, [&](const auto& state) {
+    return HasIntactData(state) ? FindEffectiveMarker(voters, state) : 0;
+  }));
   markers.set_lost_marker(std::max(FindHighestMarker(voters), FindWitnessedMarker(voters)));
   return markers;
 }
@@ -143,6 +135,17 @@ bool AreMarkersForked(const proto::MemberState& first, const proto::MemberState&
          (ContradictsTermStarts(first, second) || ContradictsTermStarts(second, first));
 }
 
+// Counts the forked pairs among the voters that satisfy `predicate`. All must be in contact.
+size_t CountForkedPairs(const VoterStates& voters, bool (*predicate)(const proto::MemberState&)) {
+  size_t pair_count = 0;
+  for (size_t id = 0; id < voters.size(); ++id) {
+    for (const proto::MemberState* other : std::span(voters).first(id))
+      pair_count +=
+          predicate(*voters[id]) && predicate(*other) && AreMarkersForked(*voters[id], *other);
+  }
+  return pair_count;
+}
+
 // Whether a marker that has reached the revision of `record` shows another history.
 bool ContradictsRecord(const proto::MemberState& state, const proto::WitnessRecord& record) {
   const proto::TermStart& start = record.term_start();
@@ -187,11 +190,6 @@ size_t CountVotersInContact(const VoterStates& voters) {
   return voters.size() - std::ranges::count(voters, nullptr);
 }
 
-size_t CountRunningVoters(const VoterStates& voters) {
-  return std::ranges::count_if(
-      voters, [](const auto* state) { return state != nullptr && state->is_running(); });
-}
-
 Marker FindHighestMarker(const VoterStates& voters) {
   return FindMaximum(voters, &proto::MemberState::marker);
 }
@@ -230,11 +228,6 @@ bool HasIntactData(const proto::MemberState& state) {
   return state.marker() > 0 && !state.is_failing() && !state.is_damaged();
 }
 
-size_t CountIntactVoters(const VoterStates& voters) {
-  return std::ranges::count_if(
-      voters, [](const auto* state) { return state != nullptr && HasIntactData(*state); });
-}
-
 bool IsVoting(const proto::MemberState& state) {
   return state.is_running() && state.is_trusted() && !state.is_learner() &&
          (state.marker() > 0 || state.voting_member_id() != 0);
@@ -254,32 +247,27 @@ std::optional<uint32_t> FindLeader(const VoterStates& voters) {
 bool HasLeader(const VoterStates& voters) { return FindLeader(voters).has_value(); }
 
 bool AreOthersVoting(const VoterStates& voters, uint32_t own_id) {
-  for (uint32_t id = 0; id < voters.size(); ++id) {
-    if (id != own_id && (voters[id] == nullptr || !IsVoting(*voters[id]))) return false;
-  }
-  return voters.size() > 1;
+  return CountVoters(voters, [&](const auto& state) {
+           return &state != voters[own_id] && IsVoting(state);
+         }) == 2;
 }
 
 bool MayReplaceDamagedMember(const VoterStates& voters, uint32_t own_id) {
-  return AreOthersVoting(voters, own_id) &&
-         std::ranges::any_of(voters, [](const auto* state) { return IsServing(*state); }) &&
+  return AreOthersVoting(voters, own_id) && CountVoters(voters, IsServing) > 0 &&
          std::ranges::find_if(voters, &proto::MemberState::is_damaged) - voters.begin() == own_id;
 }
 
 bool IsFirstBoot(const VoterStates& voters) {
-  return std::all_of(voters.begin(), voters.end(), [](const proto::MemberState* state) {
-    return state != nullptr && state->marker() == 0 && !state->is_failing() &&
-           !state->is_obsolete();
-  });
+  return voters.size() == CountVoters(voters, [](const auto& state) {
+           return state.marker() == 0 && !state.is_failing() && !state.is_obsolete();
+         });
 }
 
 bool HasOnlyData(const VoterStates& voters, uint32_t own_id) {
-  for (uint32_t id = 0; id < voters.size(); ++id) {
-    const proto::MemberState* state = voters[id];
-    if (id != own_id && (state == nullptr || state->has_data() || state->is_running()))
-      return false;
-  }
-  return voters.size() > 1 && voters[own_id]->marker() > 0;
+  const auto is_empty_peer = [&](const auto& state) {
+    return &state != voters[own_id] && !state.has_data() && !state.is_running();
+  };
+  return CountVoters(voters, is_empty_peer) == 2 && voters[own_id]->marker() > 0;
 }
 
 bool IsSoleSurvivor(const VoterStates& voters, uint32_t own_id) {
@@ -290,10 +278,9 @@ bool IsSoleSurvivor(const VoterStates& voters, uint32_t own_id) {
 
 bool IsLearnerWithoutQuorum(const VoterStates& voters, uint32_t own_id) {
   if (CountVotersInContact(voters) < voters.size() || HasLeader(voters)) return false;
-  const auto marked_count =
-      std::ranges::count_if(voters, [](const auto* state) { return state->marker() > 0; });
-  return voters[own_id]->has_data() && voters[own_id]->marker() == 0 && marked_count == 1 &&
-         !FindLoss(voters) && !FindMaximum(voters, &proto::MemberState::is_failing);
+  return voters[own_id]->has_data() && voters[own_id]->marker() == 0 &&
+         CountVoters(voters, HasMarker) == 1 && !FindLoss(voters) &&
+         !FindMaximum(voters, &proto::MemberState::is_failing);
 }
 
 bool IsQuorumLost(const VoterStates& voters, uint32_t own_id) {
@@ -351,7 +338,7 @@ bool HasSupersededCopy(const VoterStates& voters) {
 }
 
 bool MayAbandonFailingVoters(const VoterStates& voters) {
-  return CountIntactVoters(voters) == 1 && HasIntactCopyOfAll(voters) &&
+  return CountVoters(voters, HasIntactData) == 1 && HasIntactCopyOfAll(voters) &&
          std::ranges::all_of(voters, [](const auto* state) {
            return state != nullptr && (HasIntactData(*state) || !state->has_data() ||
                                        (state->is_failing() && !state->lacks_space()));
@@ -405,28 +392,26 @@ std::optional<proto::StoreLoss> FindLoss(const VoterStates& voters) {
   proto::StoreLoss loss;
   loss.set_kept_marker(FindHighestEffectiveMarker(voters));
   loss.set_lost_marker(FindWitnessedMarker(voters));
-  const auto lacks_marker = [](const auto* state) {
-    return state == nullptr || state->is_failing();
-  };
   // In a working cluster, a device can be ahead of the markers that were last published.
-  if (std::ranges::any_of(voters, lacks_marker) || HasLeader(voters) ||
+  if (CountVotersInContact(voters) < voters.size() ||
+      CountVoters(voters, &proto::MemberState::is_failing) > 0 || HasLeader(voters) ||
       loss.kept_marker() >= loss.lost_marker())
     return std::nullopt;
   return loss;
 }
 
 std::optional<proto::StoreLoss> FindPossibleLoss(const VoterStates& voters) {
-  const bool has_intact_leader = std::ranges::any_of(voters, [](const auto* state) {
-    return state != nullptr && state->is_leader() && !state->is_damaged();
-  });
-  if (CountVotersInContact(voters) < voters.size() || has_intact_leader ||
+  const auto is_intact_leader = [](const auto& state) {
+    return state.is_leader() && !state.is_damaged();
+  };
+  if (CountVotersInContact(voters) < voters.size() || CountVoters(voters, is_intact_leader) > 0 ||
       FindHighestMarker(voters) == 0 ||
-      (CountIntactVoters(voters) > voters.size() / 2 && HasIntactCopyOfAll(voters) &&
+      (CountVoters(voters, HasIntactData) > voters.size() / 2 && HasIntactCopyOfAll(voters) &&
        !HasForkWithoutMajority(voters))) {
     return std::nullopt;
   }
   proto::StoreLoss loss = CompareIntactMarkers(voters);
-  if (HasForkWithoutMajority(voters) && CountIntactVoters(voters) == 2) {
+  if (HasForkWithoutMajority(voters) && CountVoters(voters, HasIntactData) == 2) {
     // As in IsRecoverySource. The higher marker is from another history, so it is no known loss.
     for (const proto::MemberState* state : voters) {
       if (state->marker() > 0) loss.set_kept_marker(std::min(loss.kept_marker(), state->marker()));
@@ -446,9 +431,8 @@ bool MayRaiseMarker(const VoterStates& voters, uint32_t own_id) {
 bool MayWriteWitnesses(const VoterStates& voters) {
   // A majority includes a voter that knows of each unchecked start.
   return CountVotersInContact(voters) > voters.size() / 2 &&
-         std::ranges::none_of(voters, [](const auto* state) {
-           return state != nullptr && (state->has_unchecked_marker() || state->has_fork());
-         });
+         CountVoters(voters, &proto::MemberState::has_unchecked_marker) == 0 &&
+         CountVoters(voters, &proto::MemberState::has_fork) == 0;
 }
 
 void AppendTermStarts(const LogSummary& log, proto::StoredMarker& marker) {
@@ -499,7 +483,7 @@ bool ContradictsDeviceRecord(const VoterStates& voters, uint32_t id) {
   const Marker marker = FindWitnessedMarker(voters);
   if (own.marker() < marker || GetMarkerEpoch(own.marker()) != GetMarkerEpoch(marker)) return false;
   // The record can be a late one from a history that a running majority has replaced.
-  const bool is_majority_running = CountRunningVoters(voters) > 1;
+  const bool is_majority_running = CountVoters(voters, &proto::MemberState::is_running) > 1;
   bool is_contradicted = false;
   for (const proto::MemberState* state : voters) {
     if (state == nullptr) continue;
@@ -529,9 +513,7 @@ size_t CountContradictedPeers(const VoterStates& voters, uint32_t own_id, const 
 
 bool IsLogForked(const VoterStates& voters, uint32_t own_id, const LogSummary& log) {
   const size_t contradicted_count = CountContradictedPeers(voters, own_id, log);
-  const size_t marked_count = std::ranges::count_if(
-      voters, [](const auto* state) { return state != nullptr && state->marker() > 0; });
-  return contradicted_count > 0 && contradicted_count + 1 == marked_count;
+  return contradicted_count > 0 && contradicted_count + 1 == CountVoters(voters, HasMarker);
 }
 
 bool HasForkWithoutMajority(const VoterStates& voters) {
@@ -576,26 +558,14 @@ bool ContradictsCurrentPeer(const VoterStates& voters, uint32_t own_id) {
 
 bool HasUndecidedFork(const VoterStates& voters) {
   if (CountVotersInContact(voters) < voters.size()) return false;
-  size_t pair_count = 0;
-  for (size_t id = 0; id < voters.size(); ++id) {
-    for (size_t other_id = 0; other_id < id; ++other_id) {
-      pair_count += HasIntactData(*voters[id]) && HasIntactData(*voters[other_id]) &&
-                    AreMarkersForked(*voters[id], *voters[other_id]);
-    }
-  }
-  return pair_count == 1 || (HasForkWithoutMajority(voters) && CountIntactVoters(voters) == 2);
+  return CountForkedPairs(voters, HasIntactData) == 1 ||
+         (HasForkWithoutMajority(voters) && CountVoters(voters, HasIntactData) == 2);
 }
 
 bool HasForkWithoutTrustedVoter(const VoterStates& voters) {
-  if (CountVotersInContact(voters) < voters.size() ||
-      std::ranges::any_of(voters, &proto::MemberState::is_trusted)) {
-    return false;
-  }
-  return std::ranges::any_of(voters, [&](const auto* state) {
-    return std::ranges::any_of(voters, [&](const auto* other) {
-      return other != state && AreMarkersForked(*state, *other);
-    });
-  });
+  return CountVotersInContact(voters) == voters.size() &&
+         std::ranges::none_of(voters, &proto::MemberState::is_trusted) &&
+         CountForkedPairs(voters, [](const auto&) { return true; }) > 0;
 }
 
 bool IsRefutedByDevices(const VoterStates& voters, uint32_t id) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "store/etcd_log.h"
@@ -14,8 +16,14 @@
 
 namespace codedlm::store {
 
+// Counts the voters in contact whose state satisfies `predicate`.
+template <typename Predicate>
+size_t CountVoters(const VoterStates& voters, Predicate predicate) {
+  return std::ranges::count_if(voters, [&](const auto* state) {
+    return state != nullptr && std::invoke(predicate, *state);
+  });
+}
 size_t CountVotersInContact(const VoterStates& voters);
-size_t CountRunningVoters(const VoterStates& voters);
 
 // These two consider the voters in contact. The epoch includes one that has only been accepted.
 Marker FindHighestMarker(const VoterStates& voters);
@@ -38,7 +46,6 @@ bool IsLossAccepted(const VoterStates& voters);
 
 // Whether the voter has a marker, and no known damage.
 bool HasIntactData(const proto::MemberState& state);
-size_t CountIntactVoters(const VoterStates& voters);
 
 // Whether the voter's member runs, is trusted and is no learner.
 bool IsVoting(const proto::MemberState& state);

@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "coordinator/control/log/gated_store.h"
 #include "coordinator_node/generator_bridge.h"
-#include "store/gated_store.h"
 #include "testing/bit_flips/coordinator_memory.h"
 #include "testing/device_fixtures/simulated_device.h"
 #include "testing/fakes/simulated_task_runner.h"
@@ -144,7 +144,7 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
   std::unique_ptr<Transport> cache_transport_;
   std::unique_ptr<Transport> control_transport_;
   std::unique_ptr<store::KeyValueStore> store_;
-  store::GatedStore gated_store_;
+  coordinator::GatedStore gated_store_;
   CacheDataTap cache_tap_;
   QuorumAuditor auditor_;
   HeadRoundTap tap_;

@@ -35,6 +35,7 @@ void EtcdHost::StartProcess(const store::EtcdLaunch& launch) {
   spdlog::debug("etcd {} starts; only peer {}", node_,
                 launch.only_peer ? std::to_string(launch.only_peer->index) : "unset");
   only_peer_ = launch.only_peer;
+  cluster_.has_started_truncated_log |= disk_.log.entries.size() < disk_.marker.log_index();
   cluster_.event_counts["starts with one peer"] += only_peer_.has_value();
   Scheduler& scheduler = cluster_.scheduler;
   loop_.ScheduleTask(scheduler.DrawDuration({milliseconds(20), milliseconds(400)}), [=, this] {

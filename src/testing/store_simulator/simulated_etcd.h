@@ -101,6 +101,7 @@ class EtcdCluster {
   std::array<std::array<bool, 3>, 3> is_blocked{};  // By source and destination.
   DurationRange message_delay;
   size_t max_batch_count = 64;
+  bool has_started_truncated_log = false;  // One that ends before its marker's log_index.
   uint32_t request_count = 0;
   std::map<std::string_view, uint64_t> event_counts;
 };

@@ -28,6 +28,19 @@ StoreProfile ChooseProfile(uint64_t seed) {
   return seed % 16 >= 13 ? StoreProfile::kTwoLostDisks : StoreProfile::kOneFaultyDisk;
 }
 
+// Whether `log` has reached the term of an entry that `other` has committed, but lacks that entry
+// or has another one at its index. Raft excludes that unless a disk was rolled back.
+bool ContradictsCommittedEntry(const RaftLog& log, const RaftLog& other) {
+  for (uint64_t index = 1; index <= other.commit_index; ++index) {
+    const RaftEntry& entry = other.entries[index - 1];
+    const uint64_t last_term = log.GetTerm(log.entries.size());
+    if (index > log.entries.size()) return last_term > entry.term;
+    if (log.GetTerm(index) != entry.term || log.entries[index - 1].request_id != entry.request_id)
+      return last_term >= entry.term;
+  }
+  return false;
+}
+
 class StoreSimulation {
  public:
   explicit StoreSimulation(uint64_t seed)
@@ -61,6 +74,9 @@ class StoreSimulation {
       RunFaults(/*has_disk_faults=*/true);
       is_serving = RecoverStore(may_report_loss_);
     }
+    if (world_.etcd.has_started_truncated_log)
+      world_.checker.ReportViolation(
+          "truncated log: a member started below its marker's log_index");
     return {world_.checker.GetViolation(), world_.etcd.event_counts,
             world_.scheduler.GetTraceHash()};
   }
@@ -309,8 +325,17 @@ class StoreSimulation {
     world_.checker.AcceptLoss(store::GetMarkerRevision(kept_marker));
   }
 
+  // With one faulty disk, the operator may act only while the two intact logs are forked.
+  bool IsOperatorAllowed() {
+    if (profile_ != StoreProfile::kOneFaultyDisk) return true;
+    const RaftLog& first = GetDisk((faulty_node_ + 1) % 3).log;
+    const RaftLog& second = GetDisk((faulty_node_ + 2) % 3).log;
+    return ContradictsCommittedEntry(first, second) || ContradictsCommittedEntry(second, first);
+  }
+
   // As docs/guide/store-recovery.md advises for a card that has failed repeatedly.
   void EraseFaultyDisk() {
+    if (profile_ != StoreProfile::kOneFaultyDisk || !IsOperatorAllowed()) return;
     RecordEvent("disks that the operator had to erase", faulty_node_);
     for (NodeId node = 0; node < voter_count_; ++node) StopVoter(node, /*is_power_cut=*/false);
     GetDisk(faulty_node_) = {};
@@ -337,11 +362,10 @@ class StoreSimulation {
             duration > seconds(30) ? "recoveries after over 30 s" : "recoveries within 30 s", 0);
         return true;
       }
-      if (may_report_loss && profile_ == StoreProfile::kOneFaultyDisk && duration == kErasureDelay)
-        EraseFaultyDisk();
+      if (may_report_loss && duration == kErasureDelay) EraseFaultyDisk();
       world_.scheduler.RunFor(kStep);
       report_duration = may_report_loss && IsLossReported() ? report_duration + kStep : Duration();
-      if (report_duration < seconds(5)) continue;
+      if (report_duration < seconds(5) || !IsOperatorAllowed()) continue;
       if (voter_count_ == 1) {
         RecordEvent("reports of a single voter's damage", 0);
         return false;

@@ -35,6 +35,15 @@ TEST(StoreSimulatorTest, RecoveryKeepsEveryAcknowledgedWrite) {
   }
 }
 
+// Two elections have one term number, and no member is verified, so no marker lists that term.
+TEST(StoreSimulatorTest, ForkBetweenUnverifiedMembersPermitsAcceptLoss) {
+  spdlog::set_level(spdlog::level::off);
+  StoreSimulationResult result = SimulateStore(1'017'513);
+  EXPECT_EQ(result.violation, "");
+  EXPECT_EQ(result.event_counts["forks left to accept-loss"], 1)
+      << "the seed no longer produces a fork; choose one that needs MemberSnapshot::has_dispute";
+}
+
 TEST(StoreSimulatorTest, SeedDeterminesTheRun) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 0; seed < 16; ++seed)

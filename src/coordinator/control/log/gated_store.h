@@ -5,34 +5,37 @@
 #include "base/check_gate.h"
 #include "store/key_value_store.h"
 
-namespace codedlm::store {
+namespace codedlm::coordinator {
 
 // Holds each transaction until a CheckGate releases it, and forwards all other calls at once.
-class GatedStore final : public KeyValueStore {
+class GatedStore final : public store::KeyValueStore {
  public:
   // `inner` outlives this object, and uses the loop of `gate`.
   GatedStore(KeyValueStore& inner, CheckGate gate) : inner_(inner), gate_(std::move(gate)) {}
 
-  void CommitTransaction(Transaction transaction, Callback<StorePosition> on_done) override {
+  void CommitTransaction(store::Transaction transaction,
+                         Callback<store::StorePosition> on_done) override {
     gate_(guard_.WrapCallback(
         [this, transaction = std::move(transaction), on_done = std::move(on_done)]() mutable {
           inner_.CommitTransaction(std::move(transaction), std::move(on_done));
         }));
   }
-  void ReadPosition(Callback<StorePosition> on_done) override {
+  void ReadPosition(Callback<store::StorePosition> on_done) override {
     inner_.ReadPosition(std::move(on_done));
   }
-  void ReadRange(std::string first_key, Revision revision, Callback<RangePage> on_done) override {
+  void ReadRange(std::string first_key, store::Revision revision,
+                 Callback<store::RangePage> on_done) override {
     inner_.ReadRange(std::move(first_key), revision, std::move(on_done));
   }
-  void WatchChanges(Revision first_revision, Callback<std::vector<KeyChange>> on_changes) override {
+  void WatchChanges(store::Revision first_revision,
+                    Callback<std::vector<store::KeyChange>> on_changes) override {
     inner_.WatchChanges(first_revision, std::move(on_changes));
   }
-  void ProtectRevision(Revision revision, std::function<void(Status)> on_done) override {
+  void ProtectRevision(store::Revision revision, std::function<void(Status)> on_done) override {
     inner_.ProtectRevision(revision, std::move(on_done));
   }
   void ReportDivergence() override { inner_.ReportDivergence(); }
-  void RecordChecksum(Revision revision, uint64_t checksum) override {
+  void RecordChecksum(store::Revision revision, uint64_t checksum) override {
     inner_.RecordChecksum(revision, checksum);
   }
   bool IsLeader() const override { return inner_.IsLeader(); }
@@ -50,4 +53,4 @@ class GatedStore final : public KeyValueStore {
   CallbackGuard guard_;
 };
 
-}  // namespace codedlm::store
+}  // namespace codedlm::coordinator
