@@ -62,3 +62,15 @@ The rebuild stalls no answer. The passes are slow throughout, because a third of
 
 `--seed 5502 --window-s 12 --measures long-prompt`, once, with fa7360a on Zen 4. The 4,000 tokens took 149 s, against a target of 120 s. The answers' p99 gap
 was 0.79 s before and during it, and their median rose from 0.34 to 0.55 s. The tokens were not compared with the reference.
+
+## The cost of the self-check and of the new control plane
+
+Commits 0f04fac and ab168af alternated three times on an idle Zen 3, on the 5-bit `13b` with gigabit links, two liars and stalls. Every answer equalled the reference.
+The later commit adds the gate of the self-check, demotion, and one store write for each delivery. None of these shows beyond the spread of the runs.
+
+| Measure | 0f04fac | ab168af |
+|---|---|---|
+| 25 answers of 48 tokens, tokens/s | 34.6, 37.1, 35.8 | 34.4, 36.3, 35.6 |
+| Their largest token gap, s | 1.36, 1.20, 1.26 | 1.21, 1.14, 1.14 |
+| One answer, tokens/s | 5.0, 5.7, 5.0 | 5.0, 5.2, 5.1 |
+| First token of a 1,000-token prompt, s | 17.9, 16.9, 16.5 | 16.0, 16.4, 17.7 |
