@@ -39,3 +39,11 @@ routes on the coordinators, the boards' trial, and `station export`. `tests/boar
 of a busy machine, their times summed to 5,365 s with 0.4.0 and to 2,437 s afterwards, in one run each.
 
 **Cost.** An update starts with the boards' next report, up to 10 s later, where the command's discovery took 6 s. A key change restarts nothing, and took 0.3 s in one run on eight emulated boards.
+
+## Leads that nobody has run
+
+These come from reading the code, and have no test:
+
+- A tampered device can report that it has reverted its files, and so roll back every update until it is switched off.
+- A coordinator that cannot hear one board can end a rollout early, which loses the configuration to roll back to.
+- A rollback of the removal of `api_key_file` makes that file's key valid again.
