@@ -69,3 +69,17 @@ scripts/benchmark --model small --preset small --tokens 40 --prompt-scale 0.01 -
 A slow port now costs what a kill does. A paused etcd still costs 1 to 2.6 s more at p99, which is about the tolerance for a disk stall. A kill added 0.3 s more than in 0f04fac in all three runs; the builds
 differ in much else, and the cause was not examined. Neither `13b` nor long prompts were measured. A reinstated coordinator that has only a prompt has no peer to compare with while the others only decode,
 which may be why one first token on a slow port took 8.6 s.
+
+## An independent test
+
+An independent tester (a model) ran each fault once on a throttled `tiny`, beside other load. All tokens were right.
+
+| Fault | Largest token gap |
+|---|---|
+| None | 0.6 s |
+| A follower's etcd flaps | 2.5 s |
+| 20% loss on both followers | 4.2 s |
+| One follower's etcd is paused, and the other has 20% loss | 12.7 s. Elections repeat, and the healthy leader was demoted too. No fix was tried |
+| The leader has version 0.4.0, and its etcd is paused | 12.7 s |
+
+After a loss of the quorum, one coordinator stayed demoted for over 80 s, probably by the tripled hold time. False demotions under long prompts were not measured.
