@@ -30,23 +30,33 @@ constexpr size_t kMinTaskMultiplyCount = size_t{1} << 20;
 // More tasks than threads even out threads that run at different speeds.
 constexpr size_t kTasksPerThread = 4;
 
-// One call of MultiplyMatrix. Each plane's product fits int32, because of kMaxMatrixColumns.
+// The product of one block of a matrix. Each plane's product fits int32, because of
+// kMaxMatrixColumns.
 template <typename Output>
 class Multiplication {
  public:
-  Multiplication(const PackedMatrixView& matrix, RowRange rows,
-                 const internal::MatrixInputState& input, std::span<Output> output,
-                 size_t output_stride)
+  Multiplication(const PackedMatrixView& matrix, RowRange rows, ColumnRange columns,
+                 const MatrixInput& input, std::span<Output* const> outputs, bool adds)
       : matrix_(matrix),
         rows_(rows),
+        columns_(columns),
         layout_(matrix.GetRowCount(), matrix.GetColumnCount(), matrix.GetValueBits()),
-        packed_input_(input.packed_input),
-        overflow_multiplier_(input.overflow_multiplier),
-        output_(output),
-        output_stride_(output_stride) {}
+        packed_input_(input.GetState().packed_input),
+        overflow_multiplier_(input.GetState().overflow_multiplier),
+        outputs_(outputs),
+        adds_(adds) {
+    CODEDLM_CHECK(rows.first_row % kPanelRows == 0 &&
+                  rows.first_row + rows.row_count <= matrix.GetRowCount());
+    CODEDLM_CHECK(columns.first_column % internal::kMaxBlockColumns == 0 &&
+                  columns.column_count > 0 &&
+                  columns.first_column + columns.column_count <= matrix.GetColumnCount());
+    CODEDLM_CHECK(input.GetColumnCount() == columns.column_count &&
+                  input.GetRowCount() == outputs.size());
+  }
 
   // A strip is the panels that one micro-kernel call covers.
   size_t GetStripCount() const {
+    if (outputs_.empty()) return 0;
     return DivideRoundingUp(rows_.row_count, packed_input_.GetMaxPanelCount() * kPanelRows);
   }
 
@@ -55,26 +65,15 @@ class Multiplication {
     const size_t first_row = rows_.first_row + first_strip * strip_rows;
     const size_t end_row = rows_.first_row + std::min(end_strip * strip_rows, rows_.row_count);
     for (size_t row = first_row; row < end_row; row += strip_rows) {
-      const size_t row_count = std::min(strip_rows, end_row - row);
-      std::span<const OverflowEntry> entries = matrix_.GetPanelOverflowEntries(row, row_count);
-      PrefetchBytes(ViewBytes(entries));
-      MultiplyStrip(row, row_count);
-      if (row_count % kPanelRows != 0) entries = matrix_.FindOverflowEntries(row, row_count);
-      overflow_multiplier_.AddProducts(entries, row, &output_[row - rows_.first_row],
-                                       output_stride_);
+      MultiplyStrip(row, std::min(strip_rows, end_row - row));
     }
   }
 
  private:
   void MultiplyStrip(size_t first_row, size_t row_count) const {
-    Output* output = output_.data() + (first_row - rows_.first_row);
-    if constexpr (std::is_same_v<Output, int32_t>) {
-      if (layout_.high.bits == 0 && row_count % kPanelRows == 0) {
-        MultiplyPlane(layout_.low, first_row, row_count, output, output_stride_);
-        return;
-      }
-    }
-    const size_t input_count = packed_input_.GetRowCount();
+    std::span<const OverflowEntry> entries = matrix_.GetPanelOverflowEntries(first_row, row_count);
+    PrefetchBytes(ViewBytes(entries));
+    const size_t input_count = outputs_.size();
     const size_t stride = RoundUp(row_count, kPanelRows);
     thread_local Buffer<int32_t> plane_products;
     plane_products.resize(2 * input_count * stride);
@@ -84,31 +83,58 @@ class Multiplication {
     const bool has_high_plane = layout_.high.bits > 0;
     if (has_high_plane) MultiplyPlane(layout_.high, first_row, row_count, high, stride);
 
-    RunVectorized([=, output_stride = output_stride_] {
+    thread_local Buffer<Output> strip_products;
+    strip_products.resize(input_count * stride);
+    Output* products = strip_products.data();
+    RunVectorized([=] {
+      for (size_t index = 0; index < input_count * stride; ++index) {
+        const int64_t high_product = has_high_plane ? high[index] : 0;
+        products[index] =
+            static_cast<Output>(low[index] + internal::kHighPlaneScale * high_product);
+      }
+    });
+    overflow_multiplier_.AddProducts(SelectColumns(entries), first_row, products, stride);
+    RunVectorized([=, outputs = outputs_, adds = adds_, offset = first_row - rows_.first_row] {
+      using Unsigned = std::make_unsigned_t<Output>;
       for (size_t input = 0; input < input_count; ++input) {
+        auto* output = reinterpret_cast<Unsigned*>(outputs[input] + offset);
         for (size_t row = 0; row < row_count; ++row) {
-          const size_t index = input * stride + row;
-          const int64_t high_product = has_high_plane ? high[index] : 0;
-          output[input * output_stride + row] =
-              static_cast<Output>(low[index] + internal::kHighPlaneScale * high_product);
+          output[row] =
+              (adds ? output[row] : 0) + static_cast<Unsigned>(products[input * stride + row]);
         }
       }
     });
+  }
+
+  // Returns the entries that lie in columns_, with columns counted from its start.
+  std::span<const OverflowEntry> SelectColumns(std::span<const OverflowEntry> entries) const {
+    if (columns_.column_count == matrix_.GetColumnCount()) return entries;
+    thread_local Buffer<OverflowEntry> selected;
+    selected.resize(entries.size());
+    size_t count = 0;
+    for (OverflowEntry entry : entries) {
+      entry.column -= static_cast<uint32_t>(columns_.first_column);
+      selected[count] = entry;
+      count += entry.column < columns_.column_count ? 1 : 0;
+    }
+    return std::span(selected).first(count);
   }
 
   void MultiplyPlane(const PlaneLayout& plane, size_t first_row, size_t row_count, int32_t* output,
                      size_t output_stride) const {
     const auto* segment = reinterpret_cast<const int8_t*>(matrix_.GetBytes().data());
     const size_t panel_count = DivideRoundingUp(row_count, kPanelRows);
-    const size_t strip_offset = plane.offset + first_row / kPanelRows * plane.panel_size;
+    const size_t strip_offset = plane.offset + first_row / kPanelRows * plane.panel_size +
+                                internal::GetPanelSize(columns_.first_column, plane.bits);
     const size_t step_size = internal::GetPanelSize(kStepColumns, plane.bits);
-    const size_t step_count = layout_.padded_column_count / kStepColumns;
+    const size_t step_count =
+        RoundUp(columns_.column_count, internal::GetBlockColumns(plane.bits)) / kStepColumns;
     const bool is_reread = packed_input_.GetGroupCount() > 1;
-    const size_t distance_steps =
-        RoundUp(DivideRoundingUp(step_count,
-                                 DivideRoundingUp(plane.panel_size, is_reread ? kCacheBlockingBytes
-                                                                              : kPrefetchDistance)),
-                internal::GetBlockColumns(plane.bits) / kStepColumns);
+    const size_t distance_steps = RoundUp(
+        DivideRoundingUp(step_count,
+                         DivideRoundingUp(step_count * step_size,
+                                          is_reread ? kCacheBlockingBytes : kPrefetchDistance)),
+        internal::GetBlockColumns(plane.bits) / kStepColumns);
     const size_t blocking_steps = is_reread ? distance_steps : step_count;
     // The steps from this one prefetch the start of the next strip.
     const size_t last_step = step_count - distance_steps;
@@ -131,11 +157,12 @@ class Multiplication {
 
   const PackedMatrixView& matrix_;
   RowRange rows_;
+  ColumnRange columns_;
   internal::MatrixLayout layout_;
   const PackedInput& packed_input_;
   const internal::OverflowMultiplier& overflow_multiplier_;
-  std::span<Output> output_;
-  size_t output_stride_;
+  std::span<Output* const> outputs_;
+  bool adds_;
 };
 
 // Calls process_range(begin, end) for ranges that partition [0, item_count).
@@ -156,17 +183,18 @@ template <typename Output>
 void MultiplyPackedInput(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
                          std::span<Output> output, size_t output_stride, ThreadPool* pool) {
   const size_t row_count = rows.row_count;
-  CODEDLM_CHECK(rows.first_row % kPanelRows == 0 &&
-                rows.first_row + row_count <= matrix.GetRowCount());
   const size_t column_count = matrix.GetColumnCount();
   const size_t input_count = input.GetRowCount();
-  CODEDLM_CHECK(input.GetColumnCount() == column_count && output_stride >= row_count);
+  CODEDLM_CHECK(output_stride >= row_count);
   if (input_count == 0) return;
   CODEDLM_CHECK(output.size() >= (input_count - 1) * output_stride + row_count);
 
+  std::vector<Output*> outputs(input_count);
+  for (size_t row = 0; row < input_count; ++row) outputs[row] = output.data() + row * output_stride;
+
   const size_t work = row_count * column_count * std::max(input_count, kMemoryBoundInputCount);
-  const Multiplication<Output> multiplication(matrix, rows, input.GetState(), output,
-                                              output_stride);
+  const Multiplication<Output> multiplication(matrix, rows, {0, column_count}, input, outputs,
+                                              /*adds=*/false);
   SplitOverThreads(pool, multiplication.GetStripCount(), work / kMinTaskMultiplyCount,
                    [&](size_t begin, size_t end) { multiplication.MultiplyStrips(begin, end); });
 }
@@ -202,6 +230,13 @@ void MatrixInput::Assign(std::span<const int8_t> values, size_t column_count, Th
   state_->overflow_multiplier.Reset();
 }
 
+void MatrixInput::AssignRows(std::span<const int8_t* const> rows, size_t column_count) {
+  state_->packed_input.Reset(rows.size(), column_count);
+  for (size_t row = 0; row < rows.size(); ++row) state_->packed_input.StoreRow(row, rows[row]);
+  state_->packed_input.MeasureStepRanges();
+  state_->overflow_multiplier.Reset();
+}
+
 size_t MatrixInput::GetRowCount() const { return state_->packed_input.GetRowCount(); }
 size_t MatrixInput::GetColumnCount() const { return state_->packed_input.GetColumnCount(); }
 
@@ -213,6 +248,18 @@ void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const Mat
 void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
                         std::span<int64_t> output, size_t output_stride) {
   MultiplyPackedInput(matrix, rows, input, output, output_stride, nullptr);
+}
+
+void MultiplyMatrixBlock(const PackedMatrixView& matrix, RowRange rows, ColumnRange columns,
+                         const MatrixInput& input, std::span<int32_t* const> outputs, bool adds) {
+  const Multiplication<int32_t> multiplication(matrix, rows, columns, input, outputs, adds);
+  multiplication.MultiplyStrips(0, multiplication.GetStripCount());
+}
+
+void MultiplyMatrixBlock(const PackedMatrixView& matrix, RowRange rows, ColumnRange columns,
+                         const MatrixInput& input, std::span<int64_t* const> outputs, bool adds) {
+  const Multiplication<int64_t> multiplication(matrix, rows, columns, input, outputs, adds);
+  multiplication.MultiplyStrips(0, multiplication.GetStripCount());
 }
 
 void MultiplyMatrix(const PackedMatrixView& matrix, std::span<const int8_t> input,

@@ -33,6 +33,11 @@ struct RowRange {
   size_t row_count = 0;
 };
 
+struct ColumnRange {
+  size_t first_column = 0;
+  size_t column_count = 0;
+};
+
 // As MultiplyMatrix, as if the matrix had only `rows`, which start at a multiple of kPanelRows.
 void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows,
                         std::span<const int8_t> input, std::span<int32_t> output,
@@ -56,6 +61,8 @@ class MatrixInput {
 
   // Copies `values`, shaped [input row][column_count].
   void Assign(std::span<const int8_t> values, size_t column_count, ThreadPool* pool = nullptr);
+  // Copies `column_count` values from each of `rows`.
+  void AssignRows(std::span<const int8_t* const> rows, size_t column_count);
 
   size_t GetRowCount() const;
   size_t GetColumnCount() const;
@@ -71,5 +78,14 @@ void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const Mat
                         std::span<int32_t> output, size_t output_stride);
 void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
                         std::span<int64_t> output, size_t output_stride);
+
+// Multiplies the block of `matrix` in `rows` and `columns` by `input`, which has only `columns`, on
+// the calling thread. rows.first_row is a multiple of kPanelRows, and columns.first_column of 32.
+// outputs[i][r] is set to, or with `adds` increased by, the product of input row i and matrix row
+// rows.first_row + r; int32 sums wrap. It prefetches `columns` of the rows that follow `rows`.
+void MultiplyMatrixBlock(const PackedMatrixView& matrix, RowRange rows, ColumnRange columns,
+                         const MatrixInput& input, std::span<int32_t* const> outputs, bool adds);
+void MultiplyMatrixBlock(const PackedMatrixView& matrix, RowRange rows, ColumnRange columns,
+                         const MatrixInput& input, std::span<int64_t* const> outputs, bool adds);
 
 }  // namespace codedlm::kernels

@@ -17,6 +17,32 @@ constexpr std::array<ValueRange, 5> kValueRanges = {
 
 class MatrixMultiplyTest : public InstructionSetTest {
  protected:
+  // Multiplies by about three blocks of columns, last first, with the input rows in reverse order.
+  template <typename Output>
+  static void ExpectSameSumOfColumnBlocks(const PackedMatrixView& matrix,
+                                          const std::vector<int8_t>& input,
+                                          const std::vector<Output>& expected, size_t stride) {
+    const size_t column_count = matrix.GetColumnCount();
+    const size_t block_columns = RoundUp(DivideRoundingUp(column_count, 3), 32);
+    std::vector<Output> output = expected;
+    MatrixInput block_input;
+    for (size_t block = DivideRoundingUp(column_count, block_columns); block-- > 0;) {
+      const size_t first_column = block * block_columns;
+      const ColumnRange columns = {first_column,
+                                   std::min(block_columns, column_count - first_column)};
+      std::vector<const int8_t*> input_rows;
+      std::vector<Output*> outputs;
+      for (size_t row = input.size() / column_count; row-- > 0;) {
+        input_rows.push_back(&input[row * column_count + first_column]);
+        outputs.push_back(&output[row * stride]);
+      }
+      block_input.AssignRows(input_rows, columns.column_count);
+      MultiplyMatrixBlock(matrix, {0, matrix.GetRowCount()}, columns, block_input, outputs,
+                          /*adds=*/first_column + block_columns < column_count);
+    }
+    EXPECT_EQ(output, expected);
+  }
+
   // Compares both output types with the definition, and checks that gaps stay untouched.
   static void ExpectExactProduct(const std::vector<int32_t>& values, size_t column_count,
                                  int expected_value_bits, const std::vector<int8_t>& input,
@@ -50,6 +76,8 @@ class MatrixMultiplyTest : public InstructionSetTest {
     std::vector<int32_t> narrow_output(expected.size(), kUntouched);
     MultiplyMatrix(matrix, input, narrow_output, stride, pool);
     EXPECT_EQ(narrow_output, std::vector<int32_t>(expected.begin(), expected.end()));
+    ExpectSameSumOfColumnBlocks(matrix, input, wide_output, stride);
+    ExpectSameSumOfColumnBlocks(matrix, input, narrow_output, stride);
     if (row_count <= kPanelRows + 1) return;
 
     // Without the first panel and the last row.
