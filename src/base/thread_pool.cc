@@ -5,6 +5,7 @@
 #include <chrono>
 #include <limits>
 
+#include "base/busy_time.h"
 #include "base/status.h"
 
 namespace codedlm {
@@ -16,8 +17,9 @@ constexpr std::chrono::microseconds kPollDuration{100};
 
 void WaitForChange(const std::atomic<uint32_t>& value, uint32_t old_value) {
   const auto deadline = std::chrono::steady_clock::now() + kPollDuration;
+  PollingMeter meter;
   while (value.load(std::memory_order_acquire) == old_value) {
-    if (std::chrono::steady_clock::now() < deadline) {
+    if (meter.EndPoll(/*has_found_work=*/false) < deadline) {
       std::this_thread::yield();
     } else {
       value.wait(old_value, std::memory_order_acquire);

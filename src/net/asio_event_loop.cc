@@ -9,6 +9,8 @@
 #include <list>
 #include <thread>
 
+#include "base/busy_time.h"
+
 namespace codedlm::net {
 
 namespace asio = boost::asio;
@@ -24,14 +26,13 @@ void WaitForSignal(asio::signal_set& signals, const EventLoop::Task& task) {
 }
 
 void PollUntilIdle(asio::io_context& context, Duration idle_duration) {
-  using Clock = std::chrono::steady_clock;
-  for (TimePoint idle_start = Clock::now();
-       !context.stopped() && Clock::now() - idle_start < idle_duration;) {
-    if (context.poll() > 0) {
-      idle_start = Clock::now();
-    } else {
-      std::this_thread::yield();  // A pinned node's other threads share this core.
-    }
+  PollingMeter meter;
+  for (TimePoint time = std::chrono::steady_clock::now(), idle_start = time;
+       !context.stopped() && time - idle_start < idle_duration;) {
+    const bool has_found_work = context.poll() > 0;
+    if (!has_found_work) std::this_thread::yield();  // A pinned node's threads share this core.
+    time = meter.EndPoll(has_found_work);
+    if (has_found_work) idle_start = time;
   }
 }
 
