@@ -99,6 +99,13 @@ Status StartInstallation(const ApiContext& context, const RouteCall& call) {
     return MakeError(StatusCode::kInvalidArgument, "the station cannot run this model: {}",
                      status.GetMessage());
   }
+  if (config->arithmetic_version > 1 &&
+      context.log.GetClusterVersion() < coordinator::kClusterVersion5) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "a model with arithmetic version {} needs cluster version 5; complete "
+                     "'codedlm upgrade' first, or import the model with --arithmetic-version 1",
+                     config->arithmetic_version);
+  }
   const auto start_installation = [digest](coordinator::MaintenanceRecord& record) {
     record.next_model_digest = digest == record.model_digest ? coordinator::kNoModel : digest;
     record.installation_error.clear();

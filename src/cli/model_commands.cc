@@ -1,7 +1,9 @@
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "cli/command.h"
+#include "model/default_precision.h"
 #include "model/import/importer.h"
 #include "model/model.h"
 #include "model/presets.h"
@@ -18,16 +20,34 @@ Status PrintModelSummary(const std::filesystem::path& directory) {
   return {};
 }
 
+void DefineArithmeticOptions(CLI::App& command, uint32_t& version,
+                             std::optional<bool>& has_narrow_cache) {
+  command
+      .add_option("--arithmetic-version", version,
+                  "Version 1 is slower, and is the only one that releases before 0.5.0 run")
+      ->check(CLI::Range(1U, model::kLatestArithmeticVersion))
+      ->capture_default_str();
+  command.add_flag("--narrow-cache,!--no-narrow-cache", has_narrow_cache,
+                   "Whether the attention cache has 5-bit keys and 4-bit values, or 8 bits");
+}
+
 struct GenerateOptions {
   std::string preset;
   uint64_t seed = 1;
   uint32_t weight_bits = 4;
+  uint32_t arithmetic_version = model::kLatestArithmeticVersion;
+  std::optional<bool> has_narrow_cache;
+  std::optional<uint32_t> layer_count;
   std::filesystem::path output_directory;
 };
 
 Status RunGenerate(const GenerateOptions& options) {
-  CODEDLM_ASSIGN_OR_RETURN(const model::ModelConfig config,
-                           model::GetPresetConfig(options.preset, options.weight_bits));
+  CODEDLM_ASSIGN_OR_RETURN(
+      model::ModelConfig config,
+      model::GetPresetConfig(options.preset, options.weight_bits, options.arithmetic_version));
+  config.has_narrow_cache = options.has_narrow_cache.value_or(config.has_narrow_cache);
+  config.layer_count = options.layer_count.value_or(config.layer_count);
+  model::SetDefaultPrecision(options.weight_bits, config);
   ThreadPool pool;
   CODEDLM_RETURN_IF_ERROR(
       model::GenerateModel(options.preset, config, options.seed, options.output_directory, pool));
@@ -43,6 +63,9 @@ CommandRegistration::Action DefineGenerate(CLI::App& command) {
                   "Bits per weight; 5 and 8 have the widths and the distribution of an import")
       ->check(CLI::IsMember({4, 5, 8}))
       ->capture_default_str();
+  DefineArithmeticOptions(command, options->arithmetic_version, options->has_narrow_cache);
+  command.add_option("--layer-count", options->layer_count, "Replaces the preset's layer count")
+      ->check(CLI::Range(1U, model::ModelConfig::kMaxLayerCount));
   command.add_option("--output", options->output_directory, "Model directory to write")->required();
   return [options] { return RunGenerate(*options); };
 }
@@ -84,6 +107,7 @@ CommandRegistration::Action DefineImport(CLI::App& command) {
   command.add_option("--weight-bits", options->weight_bits, "Bits per weight")
       ->check(CLI::IsMember({4, 5, 8}))
       ->capture_default_str();
+  DefineArithmeticOptions(command, options->arithmetic_version, options->has_narrow_cache);
   command.add_option("--calibration-file", options->calibration_path,
                      "UTF-8 text to calibrate on; default: text that the model samples");
   command

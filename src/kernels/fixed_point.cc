@@ -141,7 +141,7 @@ Scale ChooseStep(std::span<const int32_t> values, int limit, int precision) {
 }
 
 void DivideByStep(std::span<const int32_t> values, Scale step, int8_t* __restrict output) {
-  const int right_shift = std::max(step.exponent + 7, 0);
+  const int right_shift = std::clamp(step.exponent + 7, 0, 31);
   const int left_shift = std::max(-(step.exponent + 7), 0);
   const int32_t reciprocal = (1 << 30) / step.mantissa;
   for (size_t i = 0; i < values.size(); ++i) {
@@ -347,6 +347,14 @@ Scale QuantizeActivations(std::span<const int32_t> values, int limit, std::span<
     DivideByStep(values, step, output.data());
     return step;
   });
+}
+
+Scale ChooseActivationStep(std::span<const int32_t> values, int limit) {
+  return RunVectorized([=] { return ChooseStep(values, limit, kMantissaBits); });
+}
+
+void DivideActivations(std::span<const int32_t> values, Scale step, std::span<int8_t> output) {
+  RunVectorized([=] { DivideByStep(values, step, output.data()); });
 }
 
 uint8_t QuantizeHead(std::span<const int32_t> values, int exponent, std::span<int8_t> output) {

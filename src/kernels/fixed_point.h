@@ -80,9 +80,13 @@ int RotateVector(std::span<const int64_t> values, std::span<int32_t> rotated,
 // Writes `output` in [-limit, limit], and returns the step for which values[i] is about
 // output[i] * step. |values[i]| <= 2^30, and `limit` is from 1 to 127.
 Scale QuantizeActivations(std::span<const int32_t> values, int limit, std::span<int8_t> output);
-// As above with limit 127, for the real numbers values[i] * 2^exponent, which are below 2^22.9 in
-// magnitude, with `exponent` at least -32. Returns the step as a code c that means (8 + c % 8) *
-// 2^(c / 8 - 19).
+// The two parts of QuantizeActivations. The step of DivideActivations has a mantissa of at least
+// 2^14, and is at least ChooseActivationStep(values, 127).
+Scale ChooseActivationStep(std::span<const int32_t> values, int limit);
+void DivideActivations(std::span<const int32_t> values, Scale step, std::span<int8_t> output);
+// As QuantizeActivations with limit 127, for the real numbers values[i] * 2^exponent, which are
+// below 2^22.9 in magnitude, with `exponent` at least -32. Returns the step as a code c that means
+// (8 + c % 8) * 2^(c / 8 - 19).
 uint8_t QuantizeHead(std::span<const int32_t> values, int exponent, std::span<int8_t> output);
 
 inline constexpr int kStepCodeExponentBias = 19;

@@ -6,6 +6,7 @@
 
 #include "kernels/fixed_point.h"
 #include "model/attention_batch.h"
+#include "model/down_input.h"
 
 namespace codedlm::model {
 namespace {
@@ -24,11 +25,13 @@ class ForwardPass::Graph {
         parameters_(model_.GetParameters()),
         pool_(pool),
         attention_(config_, parameters_, pool),
-        max_column_count_(
-            std::max({config_.hidden_size, config_.GetQuerySize(), config_.feed_forward_size})) {}
+        max_column_count_(std::max(config_.hidden_size, config_.GetQuerySize())) {}
 
   void Start(std::span<const Chunk> chunks);
   void CompleteLinear(std::span<const int32_t> result, size_t row_stride);
+  bool AddGateUpBlock(size_t input_row, uint32_t block_index, std::span<const int32_t> gate,
+                      std::span<const int32_t> up);
+  void CompleteGateUpBlocks();
   void CompleteAttention();
 
  private:
@@ -55,6 +58,18 @@ class ForwardPass::Graph {
   uint32_t GetLayer() const { return matrix_index_ / ModelConfig::kMatricesPerLayer; }
   std::span<int64_t> GetResidual(size_t input_row) {
     return {&residual_[active_rows_[input_row] * config_.hidden_size], config_.hidden_size};
+  }
+  bool IsInLinearStage(MatrixKind kind) const {
+    return stage_ == Stage::kLinear && config_.GetMatrixKind(matrix_index_) == kind;
+  }
+  // The down matrix's input follows that of the gate-and-up matrix, so that both can exist at once.
+  std::span<int8_t> GetDownInput(size_t input_row) {
+    return {
+        &input_[active_rows_.size() * config_.hidden_size + input_row * config_.feed_forward_size],
+        config_.feed_forward_size};
+  }
+  DownInputQuantizer MakeDownInputQuantizer(uint32_t gate_up_index, size_t input_row) {
+    return {config_, parameters_, gate_up_index, input_scales_[input_row], GetDownInput(input_row)};
   }
 
   template <typename Function>
@@ -84,7 +99,7 @@ class ForwardPass::Graph {
   const ModelParameters& parameters_;
   ThreadPool& pool_;
   AttentionBatch attention_;
-  size_t max_column_count_;
+  size_t max_column_count_;  // Of all matrices but the down matrices.
 
   Stage stage_ = Stage::kDone;
   uint32_t matrix_index_ = 0;  // In stage kAttention, the layer's QKV matrix.
@@ -94,7 +109,10 @@ class ForwardPass::Graph {
   Buffer<int64_t> residual_;                  // [row][hidden_size], wide.
   Buffer<int8_t> input_;                      // [input row][column_count_]
   std::vector<kernels::Scale> input_scales_;  // [input row]
-  Buffer<int32_t> logits_;                    // [logit row][vocabulary_size], narrow.
+  // By input row, for AddGateUpBlock: the step that block 0 has set, and the blocks that fit it.
+  std::vector<kernels::Scale> down_steps_;
+  std::vector<uint32_t> down_block_counts_;
+  Buffer<int32_t> logits_;  // [logit row][vocabulary_size], narrow.
 };
 
 void ForwardPass::Graph::Start(std::span<const Chunk> chunks) {
@@ -116,8 +134,10 @@ void ForwardPass::Graph::Start(std::span<const Chunk> chunks) {
   active_rows_.resize(tokens.size());
   std::iota(active_rows_.begin(), active_rows_.end(), 0);
   residual_.resize(tokens.size() * config_.hidden_size);
-  input_.resize(tokens.size() * max_column_count_);
+  input_.resize(tokens.size() * std::max<size_t>(max_column_count_,
+                                                 config_.hidden_size + config_.feed_forward_size));
   input_scales_.resize(tokens.size());
+  down_steps_.resize(tokens.size());
   logits_.resize(logit_row_count * config_.vocabulary_size);
   attention_.SetPositions(positions);
 
@@ -138,6 +158,7 @@ void ForwardPass::Graph::BeginLinear(uint32_t matrix_index) {
   stage_ = Stage::kLinear;
   matrix_index_ = matrix_index;
   column_count_ = config_.GetMatrixShape(matrix_index).column_count;
+  down_block_counts_.assign(active_rows_.size(), 0);
 }
 
 // Makes the current matrix's input from scratch.wide, whose values are in multiples of `unit`.
@@ -178,14 +199,10 @@ void ForwardPass::Graph::CompleteRow(uint32_t matrix_index, size_t input_row,
       attention_.QuantizeHeads(input_row, layer, qkv);
       break;
     }
-    case MatrixKind::kGateUp: {
-      const std::span gate_up(scratch.narrow.data(), result.size());
-      kernels::RescaleToNarrow(result, row_scales.mantissas, scale, gate_up);
-      kernels::ApplyGatedUnit(gate_up.first(column_count_), gate_up.last(column_count_),
-                              {scratch.wide.data(), column_count_});
-      QuantizeInput(input_row, kWideUnit, scratch);
+    case MatrixKind::kGateUp:
+      input_scales_[input_row] = kernels::MultiplyScales(
+          MakeDownInputQuantizer(matrix_index, input_row).QuantizeRow(result), kWideUnit);
       break;
-    }
     case MatrixKind::kAttentionOutput:
     case MatrixKind::kDown:
       kernels::AddRescaledToWide(result, row_scales.mantissas, scale, GetResidual(input_row));
@@ -216,6 +233,31 @@ void ForwardPass::Graph::CompleteLinear(std::span<const int32_t> result, size_t 
     CompleteRow(matrix_index, input_row, result.subspan(input_row * row_stride, output_count),
                 scratch);
   });
+}
+
+bool ForwardPass::Graph::AddGateUpBlock(size_t input_row, uint32_t block_index,
+                                        std::span<const int32_t> gate,
+                                        std::span<const int32_t> up) {
+  CODEDLM_CHECK(IsInLinearStage(MatrixKind::kGateUp) && input_row < active_rows_.size());
+  uint32_t& block_count = down_block_counts_[input_row];
+  if (block_index == 0) block_count = 0;
+  CODEDLM_CHECK(block_index >= block_count);
+  if (block_index > block_count ||
+      !MakeDownInputQuantizer(matrix_index_, input_row)
+           .QuantizeBlock(block_index, gate, up, down_steps_[input_row])) {
+    return false;
+  }
+  ++block_count;
+  return true;
+}
+
+void ForwardPass::Graph::CompleteGateUpBlocks() {
+  CODEDLM_CHECK(IsInLinearStage(MatrixKind::kGateUp));
+  for (size_t row = 0; row < active_rows_.size(); ++row) {
+    CODEDLM_CHECK(down_block_counts_[row] == config_.GetInputBlockCount(matrix_index_ + 1));
+    input_scales_[row] = kernels::MultiplyScales(down_steps_[row], kWideUnit);
+  }
+  BeginLinear(matrix_index_ + 1);
 }
 
 void ForwardPass::Graph::CompleteAttention() {
@@ -255,12 +297,28 @@ size_t ForwardPass::GetLinearRowCount() const { return graph_->active_rows_.size
 
 std::span<const int8_t> ForwardPass::GetLinearInput() const {
   CODEDLM_CHECK(GetStage() == Stage::kLinear);
-  return {graph_->input_.data(), GetLinearRowCount() * graph_->column_count_};
+  const bool is_down = graph_->IsInLinearStage(MatrixKind::kDown);
+  return {is_down ? graph_->GetDownInput(0).data() : graph_->input_.data(),
+          GetLinearRowCount() * graph_->column_count_};
 }
 
 void ForwardPass::CompleteLinear(std::span<const int32_t> result, size_t row_stride) {
   graph_->CompleteLinear(result, row_stride);
 }
+
+bool ForwardPass::AddGateUpBlock(size_t row, uint32_t block_index, std::span<const int32_t> gate,
+                                 std::span<const int32_t> up) {
+  return graph_->AddGateUpBlock(row, block_index, gate, up);
+}
+
+std::span<const int8_t> ForwardPass::GetDownInputBlock(size_t row, uint32_t block_index) const {
+  CODEDLM_CHECK(graph_->IsInLinearStage(MatrixKind::kGateUp) && row < GetLinearRowCount());
+  CODEDLM_CHECK(block_index < graph_->down_block_counts_[row]);
+  const InputBlock block = graph_->config_.GetInputBlock(GetMatrixIndex() + 1, block_index);
+  return graph_->GetDownInput(row).subspan(block.first_column, block.column_count);
+}
+
+void ForwardPass::CompleteGateUpBlocks() { graph_->CompleteGateUpBlocks(); }
 
 uint32_t ForwardPass::GetLayer() const { return graph_->GetLayer(); }
 
@@ -315,9 +373,8 @@ std::span<const int32_t> ForwardPass::GetLogits(size_t chunk_index) const {
 ByteView ForwardPass::ViewResidual() const { return ViewBytes(graph_->residual_); }
 
 bool ForwardPass::UpdatesResidual() const {
-  const MatrixKind kind = graph_->config_.GetMatrixKind(GetMatrixIndex());
-  return GetStage() == Stage::kLinear &&
-         (kind == MatrixKind::kAttentionOutput || kind == MatrixKind::kDown);
+  return graph_->IsInLinearStage(MatrixKind::kAttentionOutput) ||
+         graph_->IsInLinearStage(MatrixKind::kDown);
 }
 
 void ForwardPass::ListStageMemory(std::vector<ByteView>& ranges) const {
@@ -325,6 +382,8 @@ void ForwardPass::ListStageMemory(std::vector<ByteView>& ranges) const {
   ranges.push_back(graph_->attention_.ViewRopeFactors());
   if (GetStage() == Stage::kLinear) {
     ranges.push_back(ViewBytes(graph_->input_scales_));
+    if (graph_->IsInLinearStage(MatrixKind::kGateUp))
+      ranges.push_back(ViewBytes(graph_->down_steps_));
   } else {
     graph_->attention_.ListHeadMemory(ranges);
   }

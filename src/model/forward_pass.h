@@ -63,6 +63,22 @@ class ForwardPass {
   // row. The last row needs no padding.
   void CompleteLinear(std::span<const int32_t> result, size_t row_stride);
 
+  // Stage kLinear of a gate-and-up matrix: an alternative to CompleteLinear that yields the down
+  // matrix's input block by block (ModelConfig::GetInputBlock).
+  //
+  // `gate` and `up` are the products for the block's columns, and may be any int32 values. A row's
+  // blocks come in ascending order, and may start again at 0. Returns false if a value of this or
+  // an earlier block exceeds 127; if the products are right, only CompleteLinear can then continue.
+  // Changes neither the stage nor GetLinearInput, and only block 0 changes the content of
+  // ListStageMemory. Calls for different rows may run concurrently.
+  bool AddGateUpBlock(size_t row, uint32_t block_index, std::span<const int32_t> gate,
+                      std::span<const int32_t> up);
+  // For a block for which AddGateUpBlock has returned true. The blocks of all rows are views of one
+  // array [row][feed_forward_size], which is the next stage's GetLinearInput.
+  std::span<const int8_t> GetDownInputBlock(size_t row, uint32_t block_index) const;
+  // Requires that AddGateUpBlock has returned true for the last block of every row.
+  void CompleteGateUpBlocks();
+
   // Stage kAttention.
   //
   // For each chunk, in any order or interleaving of chunks: StoreKeysAndValues, then Attend, then

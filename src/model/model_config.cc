@@ -1,7 +1,7 @@
 #include "model/model_config.h"
 
+#include <algorithm>
 #include <array>
-#include <bit>
 #include <nlohmann/json.hpp>
 
 #include "kernels/attention.h"
@@ -11,6 +11,9 @@ namespace codedlm::model {
 namespace {
 
 constexpr size_t kMaxSerializedSize = 16384;
+// A larger limit leaves later blocks too little range above the first block's magnitudes.
+constexpr int kMaxBlockedInputLimit = 63;
+constexpr uint32_t kFourBitDownInputLimit = 55;  // In version 2.
 
 struct IntegerField {
   const char* name;
@@ -18,16 +21,31 @@ struct IntegerField {
   uint32_t minimum;
   uint32_t maximum;
   uint32_t multiple;
+  // The arithmetic versions whose serialized form has the key `name`.
+  uint32_t first_version = 1;
+  uint32_t last_version = kLatestArithmeticVersion;
+
+  bool IsInVersion(uint32_t version) const {
+    return first_version <= version && version <= last_version;
+  }
 };
 
-constexpr std::array<IntegerField, 10> kIntegerFields = {{
-    {"layer_count", &ModelConfig::layer_count, 1, 256, 1},
+constexpr const char* kVersionKey = "arithmetic_version";
+
+// Release 0.4.0 ignores unknown keys. Version 2 lacks the key feed_forward_size, so that release
+// refuses it instead of computing version 1.
+constexpr std::array<IntegerField, 12> kIntegerFields = {{
+    {"layer_count", &ModelConfig::layer_count, 1, ModelConfig::kMaxLayerCount, 1},
     {"hidden_size", &ModelConfig::hidden_size, 2, kernels::kMaxMatrixColumns, 2},
     {"head_count", &ModelConfig::head_count, 1, 256, 1},
     {"kv_head_count", &ModelConfig::kv_head_count, 1, 256, 1},
     {"head_size", &ModelConfig::head_size, kernels::kHeadSizeMultiple, kernels::kMaxHeadSize,
      kernels::kHeadSizeMultiple},
-    {"feed_forward_size", &ModelConfig::feed_forward_size, 2, kernels::kMaxMatrixColumns, 2},
+    {"feed_forward_size", &ModelConfig::feed_forward_size, 2, kernels::kMaxMatrixColumns, 2, 1, 1},
+    {"feed_forward_total_size", &ModelConfig::feed_forward_size, 2, kernels::kMaxMatrixColumns, 2,
+     2},
+    {"feed_forward_block_size", &ModelConfig::feed_forward_block_size, 32,
+     kernels::kMaxMatrixColumns, 32, 2},
     {"vocabulary_size", &ModelConfig::vocabulary_size, 2, 1U << 20, 1},
     {"context_length", &ModelConfig::context_length, 2, ModelConfig::kMaxContextLength, 1},
     {"weight_bits", &ModelConfig::weight_bits, 4, 8, 1},
@@ -37,11 +55,13 @@ constexpr std::array<IntegerField, 10> kIntegerFields = {{
 struct BooleanField {
   const char* name;
   bool ModelConfig::*member;
+  uint32_t first_version = 1;
 };
 
-constexpr std::array<BooleanField, 2> kBooleanFields = {{
+constexpr std::array<BooleanField, 3> kBooleanFields = {{
     {"has_qkv_bias", &ModelConfig::has_qkv_bias},
     {"has_qk_norm", &ModelConfig::has_qk_norm},
+    {"has_narrow_cache", &ModelConfig::has_narrow_cache, 2},
 }};
 
 struct PrecisionField {
@@ -65,6 +85,24 @@ bool IsUnsigned32(const nlohmann::json& value) {
   return value.is_number_unsigned() && value.get<uint64_t>() <= UINT32_MAX;
 }
 
+Status ValidateArithmeticVersion(const ModelConfig& config) {
+  if (config.arithmetic_version < 1 || config.arithmetic_version > kLatestArithmeticVersion) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "arithmetic_version is {}, and this program computes versions 1 to {}",
+                     config.arithmetic_version, kLatestArithmeticVersion);
+  }
+  if (config.arithmetic_version == 1 && config.feed_forward_block_size != 0) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "feed_forward_block_size is {}; arithmetic_version 1 requires 0",
+                     config.feed_forward_block_size);
+  }
+  if (config.arithmetic_version == 1 && config.has_narrow_cache) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "has_narrow_cache requires arithmetic_version 2");
+  }
+  return {};
+}
+
 Status ValidatePrecisions(const ModelConfig& config) {
   if (config.weight_bits != 4 && config.weight_bits != 5 && config.weight_bits != 8) {
     return MakeError(StatusCode::kInvalidArgument, "weight_bits is {}; expected 4, 5 or 8",
@@ -84,6 +122,22 @@ Status ValidatePrecisions(const ModelConfig& config) {
                          field.name, index, value, field.minimum, field.maximum);
       }
     }
+  }
+  return {};
+}
+
+Status ParseIntegerFields(const nlohmann::json& object, ModelConfig& config) {
+  if (const auto version = object.find(kVersionKey); version != object.end()) {
+    if (!IsUnsigned32(*version)) return MakeFieldError(kVersionKey, "a 32-bit unsigned integer");
+    config.arithmetic_version = version->get<uint32_t>();
+  }
+  for (const IntegerField& field : kIntegerFields) {
+    if (!field.IsInVersion(config.arithmetic_version)) continue;
+    const auto value = object.find(field.name);
+    if (value == object.end() || !IsUnsigned32(*value)) {
+      return MakeFieldError(field.name, "a 32-bit unsigned integer");
+    }
+    config.*field.member = value->get<uint32_t>();
   }
   return {};
 }
@@ -129,12 +183,35 @@ MatrixShape ModelConfig::GetMatrixShape(uint32_t matrix_index) const {
   return {vocabulary_size, hidden_size};
 }
 
-int ModelConfig::GetInputBits(uint32_t matrix_index) const {
-  return static_cast<int>(std::bit_width(GetMatrixPrecision(matrix_index).input_limit)) + 1;
+uint32_t ModelConfig::GetInputBlockCount(uint32_t matrix_index) const {
+  if (arithmetic_version == 1 || GetMatrixKind(matrix_index) != MatrixKind::kDown ||
+      GetInputLimit(matrix_index) > kMaxBlockedInputLimit) {
+    return 1;
+  }
+  return std::max(feed_forward_size / feed_forward_block_size, 1U);
+}
+
+InputBlock ModelConfig::GetInputBlock(uint32_t matrix_index, uint32_t block_index) const {
+  const uint32_t block_count = GetInputBlockCount(matrix_index);
+  CODEDLM_CHECK(block_index < block_count);
+  const uint32_t first_column = block_index * feed_forward_block_size;
+  if (block_index + 1 < block_count) return {first_column, feed_forward_block_size};
+  return {first_column, GetMatrixShape(matrix_index).column_count - first_column};
+}
+
+MatrixPrecision ModelConfig::GetMatrixPrecision(uint32_t matrix_index) const {
+  if (!matrix_precisions.empty()) return matrix_precisions[matrix_index];
+  if (arithmetic_version >= 2 && weight_bits == 4 &&
+      GetMatrixKind(matrix_index) == MatrixKind::kDown) {
+    return {weight_bits, kFourBitDownInputLimit};
+  }
+  return {weight_bits};
 }
 
 Status ValidateModelConfig(const ModelConfig& config) {
+  CODEDLM_RETURN_IF_ERROR(ValidateArithmeticVersion(config));
   for (const IntegerField& field : kIntegerFields) {
+    if (!field.IsInVersion(config.arithmetic_version)) continue;
     const uint32_t value = config.*field.member;
     if (value < field.minimum || value > field.maximum) {
       return MakeError(StatusCode::kInvalidArgument, "{} is {}, outside the range {} to {}",
@@ -155,8 +232,13 @@ Status ValidateModelConfig(const ModelConfig& config) {
 
 std::string SerializeModelConfig(const ModelConfig& config) {
   nlohmann::json object;
-  for (const IntegerField& field : kIntegerFields) object[field.name] = config.*field.member;
-  for (const BooleanField& field : kBooleanFields) object[field.name] = config.*field.member;
+  if (config.arithmetic_version != 1) object[kVersionKey] = config.arithmetic_version;
+  for (const IntegerField& field : kIntegerFields) {
+    if (field.IsInVersion(config.arithmetic_version)) object[field.name] = config.*field.member;
+  }
+  for (const BooleanField& field : kBooleanFields) {
+    if (config.arithmetic_version >= field.first_version) object[field.name] = config.*field.member;
+  }
   for (const MatrixPrecision& precision : config.matrix_precisions) {
     for (const PrecisionField& field : kPrecisionFields) {
       object[field.name].push_back(precision.*field.member);
@@ -176,14 +258,9 @@ Result<ModelConfig> ParseModelConfig(std::string_view text) {
     return MakeError(StatusCode::kInvalidArgument, "model configuration is not a JSON object");
   }
   ModelConfig config;
-  for (const IntegerField& field : kIntegerFields) {
-    const auto value = object.find(field.name);
-    if (value == object.end() || !IsUnsigned32(*value)) {
-      return MakeFieldError(field.name, "a 32-bit unsigned integer");
-    }
-    config.*field.member = value->get<uint32_t>();
-  }
+  CODEDLM_RETURN_IF_ERROR(ParseIntegerFields(object, config));
   for (const BooleanField& field : kBooleanFields) {
+    if (config.arithmetic_version < field.first_version) continue;
     const auto value = object.find(field.name);
     if (value == object.end() || !value->is_boolean()) {
       return MakeFieldError(field.name, "a boolean");

@@ -22,14 +22,25 @@ struct MatrixPrecision {
   // 4: the weights are in [-8, 7]. 5 to 8: they are any int8 values, and all but about 1 in 1,024
   // fit this many bits.
   uint32_t weight_bits = 8;
-  // The input is quantized to [-input_limit, input_limit]. From 1 to 127.
+  // The input is quantized to [-input_limit, input_limit]. From 1 to 127. An input of several
+  // blocks can exceed the limit, up to 127.
   uint32_t input_limit = 127;
   bool operator==(const MatrixPrecision&) const = default;
 };
 
+// Consecutive columns of a matrix's input that are rotated together.
+struct InputBlock {
+  uint32_t first_column = 0;
+  uint32_t column_count = 0;
+  bool operator==(const InputBlock&) const = default;
+};
+
+inline constexpr uint32_t kLatestArithmeticVersion = 2;
+
 // The dimensions of a Llama-style transformer.
 struct ModelConfig {
   static constexpr uint32_t kMatricesPerLayer = 4;
+  static constexpr uint32_t kMaxLayerCount = 256;
   static constexpr uint32_t kMaxContextLength = 1U << 17;
   static constexpr int kNormEpsilonFractionBits = 40;
 
@@ -45,8 +56,13 @@ struct ModelConfig {
   uint32_t norm_epsilon = 0;  // In units of 2^-kNormEpsilonFractionBits.
   bool has_qkv_bias = false;
   bool has_qk_norm = false;
-  // [matrix] if weight_bits is 5. Otherwise empty: every matrix has weight_bits and 8-bit inputs.
+  // [matrix] if weight_bits is 5, and otherwise empty. Read it through GetMatrixPrecision.
   std::vector<MatrixPrecision> matrix_precisions;
+  // 1 or 2, as docs/reference/arithmetic.md defines them.
+  uint32_t arithmetic_version = 1;
+  uint32_t feed_forward_block_size = 0;  // 0 in version 1, and otherwise a multiple of 32.
+  // Whether full cache blocks after the first have 5-bit keys and 4-bit values. Not in version 1.
+  bool has_narrow_cache = false;
 
   bool operator==(const ModelConfig&) const = default;
 
@@ -63,18 +79,18 @@ struct ModelConfig {
   MatrixKind GetMatrixKind(uint32_t matrix_index) const;
   MatrixShape GetMatrixShape(uint32_t matrix_index) const;
 
-  MatrixPrecision GetMatrixPrecision(uint32_t matrix_index) const {
-    return matrix_precisions.empty() ? MatrixPrecision{weight_bits}
-                                     : matrix_precisions[matrix_index];
-  }
+  // Returns 1, except for a down matrix of version 2 whose input limit is at most 63.
+  uint32_t GetInputBlockCount(uint32_t matrix_index) const;
+  // Each block has feed_forward_block_size columns, and the last one also takes the remainder.
+  InputBlock GetInputBlock(uint32_t matrix_index, uint32_t block_index) const;
+
+  MatrixPrecision GetMatrixPrecision(uint32_t matrix_index) const;
   uint32_t GetWeightBits(uint32_t matrix_index) const {
     return GetMatrixPrecision(matrix_index).weight_bits;
   }
   int GetInputLimit(uint32_t matrix_index) const {
     return static_cast<int>(GetMatrixPrecision(matrix_index).input_limit);
   }
-  // Returns the signed width that holds every input value of the matrix, from 2 to 8.
-  int GetInputBits(uint32_t matrix_index) const;
   // Returns PackingOptions::min_value_bits for the model's matrices and shards.
   int GetMinValueBits() const { return weight_bits == 5 ? 5 : 4; }
   // Bounds the magnitude of every weight of the model.
@@ -85,9 +101,8 @@ struct ModelConfig {
 // names the field and its value.
 Status ValidateModelConfig(const ModelConfig& config);
 
-// The serialized form is a JSON object with one key per field, and two arrays for any
-// matrix_precisions. Parsing also validates, and accepts
-// untrusted text.
+// The serialized form is the JSON object of docs/reference/model-format.md. Parsing also validates,
+// and accepts untrusted text.
 std::string SerializeModelConfig(const ModelConfig& config);
 Result<ModelConfig> ParseModelConfig(std::string_view text);
 

@@ -11,7 +11,7 @@ namespace codedlm::model {
 namespace {
 
 constexpr std::array<char, 8> kMagic = {'C', 'O', 'D', 'E', 'D', 'L', 'M', 'M'};
-constexpr uint64_t kMaxFormatVersion = 2;
+constexpr uint64_t kMaxFormatVersion = 3;
 constexpr uint64_t kSectionAlignment = 64;
 constexpr uint64_t kMaxIndexSize = 4 << 20;
 constexpr size_t kMaxNameSize = 200;
@@ -37,6 +37,7 @@ Status ValidateName(std::string_view name) {
 
 // Returns the lowest version that represents `config`. The version is part of the model digest.
 uint64_t GetFormatVersion(const ModelConfig& config) {
+  if (config.arithmetic_version >= 2) return 3;
   return config.matrix_precisions.empty() ? 1 : 2;
 }
 

@@ -151,9 +151,9 @@ TEST_F(ModelTest, TruncationIsDetected) {
 TEST_F(ModelTest, OtherFormatVersionIsNamed) {
   CreateModel(kIrregularConfig);
   Bytes bytes = *ReadFile(GetFilePath());
-  bytes[8] = 3;
+  bytes[8] = 4;
   ReplaceFile(bytes);
-  EXPECT_THAT(ReadWholeModel().GetMessage(), HasSubstr("format version 3, and"));
+  EXPECT_THAT(ReadWholeModel().GetMessage(), HasSubstr("format version 4, and"));
 }
 
 TEST_F(ModelTest, SectionsMustMatchTheConfiguration) {
@@ -182,8 +182,33 @@ TEST_F(ModelTest, ConfigurationSurvivesSerialization) {
   config.matrix_precisions.assign(config.GetMatrixCount(), {8, 127});
   config.matrix_precisions[3] = {6, 16};
   EXPECT_EQ(*ParseModelConfig(SerializeModelConfig(config)), config);
-  EXPECT_EQ(config.GetInputBits(3), 6);
-  EXPECT_EQ(config.GetInputBits(4), 8);
+  SetArithmeticVersion(2, config);
+  EXPECT_EQ(*ParseModelConfig(SerializeModelConfig(config)), config);
+}
+
+// Release 0.4.0 requires this key, and ignores those that it does not know.
+TEST_F(ModelTest, VersionTwoLacksAKeyOfVersionOne) {
+  ModelConfig config = kIrregularConfig;
+  SetArithmeticVersion(1, config);
+  EXPECT_THAT(SerializeModelConfig(config), HasSubstr("\"feed_forward_size\""));
+  SetArithmeticVersion(2, config);
+  EXPECT_THAT(SerializeModelConfig(config), ::testing::Not(HasSubstr("\"feed_forward_size\"")));
+}
+
+TEST_F(ModelTest, OnlyADownMatrixWithASmallLimitHasSeveralInputBlocks) {
+  ModelConfig config = kIrregularConfig;
+  SetDefaultPrecision(5, config);
+  config.matrix_precisions[7].input_limit = 64;
+  EXPECT_EQ(config.GetInputBlockCount(3), 1);
+  SetArithmeticVersion(2, config, 32);
+  for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {
+    EXPECT_EQ(config.GetInputBlockCount(index), index == 3 ? 3 : 1) << index;
+  }
+  EXPECT_EQ(config.GetInputBlock(3, 1), (InputBlock{32, 32}));
+  EXPECT_EQ(config.GetInputBlock(3, 2), (InputBlock{64, 38}));
+  EXPECT_EQ(config.GetInputBlock(7, 0), (InputBlock{0, 102}));
+  SetArithmeticVersion(2, config, 128);
+  EXPECT_EQ(config.GetInputBlock(3, 0), (InputBlock{0, 102}));
 }
 
 TEST_F(ModelTest, InvalidPrecisionNamesTheMatrix) {
@@ -210,6 +235,9 @@ TEST_F(ModelTest, InvalidConfigurationNamesTheField) {
   EXPECT_THAT(get_error(&ModelConfig::kv_head_count, 4), HasSubstr("kv_head_count 4"));
   EXPECT_THAT(get_error(&ModelConfig::head_size, 40), HasSubstr("head_size is 40"));
   EXPECT_THAT(get_error(&ModelConfig::hidden_size, 65538), HasSubstr("hidden_size is 65538"));
+  EXPECT_THAT(get_error(&ModelConfig::arithmetic_version, 3), HasSubstr("arithmetic_version is 3"));
+  EXPECT_THAT(get_error(&ModelConfig::arithmetic_version, 2),
+              HasSubstr("feed_forward_block_size is 0"));
   EXPECT_THAT(ParseModelConfig("{}").GetStatus().GetMessage(), HasSubstr("layer_count"));
   EXPECT_FALSE(ParseModelConfig("[1,").IsOk());
 }

@@ -71,8 +71,9 @@ double GetQueryGain(const ModelConfig& config) {
 
 std::vector<TargetRun> GetRowScaleTargets(const ModelConfig& config, uint32_t matrix_index) {
   const MatrixShape shape = config.GetMatrixShape(matrix_index);
+  const uint32_t block_size = config.GetInputBlock(matrix_index, 0).column_count;
   const double rotated_norm =
-      std::sqrt(shape.column_count << kernels::GetRotationPassCount(shape.column_count));
+      std::sqrt(shape.column_count << kernels::GetRotationPassCount(block_size));
   const double unit =
       1 / (GetMatrixDistribution(config, matrix_index).GetDeviation() * rotated_norm);
   switch (config.GetMatrixKind(matrix_index)) {
@@ -187,7 +188,8 @@ Status WriteMatrices(const ModelConfig& config, uint64_t seed, ThreadPool& pool,
 
 ModelConfig MakePresetConfig(uint32_t layer_count, uint32_t hidden_size, uint32_t head_count,
                              uint32_t kv_head_count, uint32_t feed_forward_size,
-                             uint32_t vocabulary_size) {
+                             uint32_t vocabulary_size,
+                             uint32_t block_size = kDefaultFeedForwardBlockSize) {
   return {.layer_count = layer_count,
           .hidden_size = hidden_size,
           .head_count = head_count,
@@ -196,12 +198,13 @@ ModelConfig MakePresetConfig(uint32_t layer_count, uint32_t hidden_size, uint32_
           .feed_forward_size = feed_forward_size,
           .vocabulary_size = vocabulary_size,
           .context_length = 8192,
-          .norm_epsilon = 10995116};  // 1e-5
+          .norm_epsilon = 10995116,  // 1e-5
+          .feed_forward_block_size = block_size};
 }
 
 Result<ModelConfig> GetPresetShape(std::string_view name) {
-  if (name == "tiny") return MakePresetConfig(4, 128, 4, 2, 384, 512);
-  if (name == "small") return MakePresetConfig(40, 512, 8, 2, 1536, 4096);
+  if (name == "tiny") return MakePresetConfig(4, 128, 4, 2, 384, 512, 128);
+  if (name == "small") return MakePresetConfig(40, 512, 8, 2, 1536, 4096, 256);
   if (name == "13b") return MakePresetConfig(40, 5120, 40, 8, 16384, 32000);
   if (name == "14b") {  // Qwen2.5-14B.
     ModelConfig config = MakePresetConfig(48, 5120, 40, 8, 13824, 152064);
@@ -214,8 +217,10 @@ Result<ModelConfig> GetPresetShape(std::string_view name) {
 
 }  // namespace
 
-Result<ModelConfig> GetPresetConfig(std::string_view name, uint32_t weight_bits) {
+Result<ModelConfig> GetPresetConfig(std::string_view name, uint32_t weight_bits,
+                                    uint32_t arithmetic_version) {
   CODEDLM_ASSIGN_OR_RETURN(ModelConfig config, GetPresetShape(name));
+  SetArithmeticVersion(arithmetic_version, config, config.feed_forward_block_size);
   SetDefaultPrecision(weight_bits, config);
   return config;
 }

@@ -11,7 +11,8 @@
 namespace codedlm::model {
 
 // `name` is "tiny", "small", "13b" or "14b", and `weight_bits` is 4, 5 or 8.
-Result<ModelConfig> GetPresetConfig(std::string_view name, uint32_t weight_bits = 4);
+Result<ModelConfig> GetPresetConfig(std::string_view name, uint32_t weight_bits = 4,
+                                    uint32_t arithmetic_version = kLatestArithmeticVersion);
 
 // Writes a model with random weights and an empty text bundle to `directory`, which is created if
 // necessary. The bytes depend only on `name`, `config` and `seed`. Tests may pass any valid

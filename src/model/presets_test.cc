@@ -17,7 +17,7 @@ class PresetTest : public ModelFixture {};
 
 // Every platform must reproduce these values, and a change to them changes every stored model.
 TEST_F(PresetTest, TinyModelAndItsAnswerAreTheSameOnEveryPlatform) {
-  const Model model = CreateModel(*GetPresetConfig("tiny"));
+  const Model model = CreateModel(*GetPresetConfig("tiny", 4, 1));
   EXPECT_EQ(FormatHex(model.GetDigest()),
             "120ecc1e5eb46b0a2cd1fe59448847ac75d51fd6747f202572a8035deaea69c0");
   const std::vector<TokenId> answer =

@@ -58,7 +58,7 @@ def assert_implementations_agree(model_directory, prompt_length, settings=SAMPLI
     return {tuple(response["token_ids"]) for response in responses}
 
 
-def write_random_model(directory, seed, weight_bits, has_extras, exponent_spread):
+def write_random_model(directory, seed, weight_bits, has_extras, exponent_spread, version):
     """Writes a model with irregular shapes. Scales are off by up to 2^`exponent_spread`."""
     generator = np.random.default_rng(seed)
     config = {
@@ -76,9 +76,15 @@ def write_random_model(directory, seed, weight_bits, has_extras, exponent_spread
         "has_qk_norm": has_extras,
     }
 
+    if version == 2:
+        config["arithmetic_version"] = 2
+        config["has_narrow_cache"] = False
+        config["feed_forward_total_size"] = config.pop("feed_forward_size")
+        # With 96, the last block has more rotation passes than the others.
+        config["feed_forward_block_size"] = 96 if has_extras else 32
     if weight_bits == 5:
         config["matrix_weight_bits"] = [5] * 9
-        config["matrix_input_limits"] = [15, 31, 1, 63, 20, 2, 127, 100, 16]
+        config["matrix_input_limits"] = [15, 31, 1, 63, 20, 2, 127, 100 if has_extras else 9, 16]
 
     def make_scaled_vector(size, exponent):
         offset = int(generator.integers(-exponent_spread, exponent_spread + 1))
@@ -160,13 +166,15 @@ def test_small_preset(small_model):
 
 @pytest.mark.parametrize("weight_bits", [4, 5, 8])
 @pytest.mark.parametrize("has_extras", [False, True], ids=["plain", "bias_and_qk_norm"])
-def test_irregular_shapes(tmp_path, weight_bits, has_extras):
-    write_random_model(tmp_path, 1, weight_bits, has_extras, exponent_spread=0)
+@pytest.mark.parametrize("version", [1, 2])
+def test_irregular_shapes(tmp_path, weight_bits, has_extras, version):
+    write_random_model(tmp_path, 1, weight_bits, has_extras, exponent_spread=0, version=version)
     assert len(assert_implementations_agree(tmp_path, prompt_length=140)) >= 4
 
 
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("exponent_spread", [6, 20, 200])
-def test_scales_that_saturate_or_vanish(tmp_path, seed, exponent_spread):
-    write_random_model(tmp_path, seed, 8, seed % 2 == 1, exponent_spread)
+@pytest.mark.parametrize(("version", "weight_bits"), [(1, 8), (2, 5)])
+def test_scales_that_saturate_or_vanish(tmp_path, seed, exponent_spread, version, weight_bits):
+    write_random_model(tmp_path, seed, weight_bits, seed % 2 == 1, exponent_spread, version)
     assert_implementations_agree(tmp_path, prompt_length=20)

@@ -124,7 +124,7 @@ def test_damaged_or_unsuitable_model_changes_nothing(
     assert "does not match its digest" in wait_for_copy_state(replica, "failed")["error"]
 
     index = json.loads(content[int.from_bytes(content[16:24], "little") :])
-    large_config = index["config"] | {"hidden_size": 65536, "feed_forward_size": 65536}
+    large_config = index["config"] | {"hidden_size": 65536, "feed_forward_total_size": 65536}
     reply = call_api(replica, "POST", "/v1/maintenance/models/" + "1" * 64, large_config)
     assert reply.status == 400 and "memory" in reply.body["error"]["message"]
     check_answer(replica, tiny_model)

@@ -20,7 +20,10 @@ class Sequence:
         self._config = self._file.config
         matrix_count = 4 * self._config["layer_count"] + 1
         self._matrices = [self._file.read_matrix(index) for index in range(matrix_count)]
+        self._version = self._config.get("arithmetic_version", 1)
         self._input_limits = self._config.get("matrix_input_limits", [127] * matrix_count)
+        if self._version == 2 and self._config["weight_bits"] == 4:
+            self._input_limits[3::4] = [55] * self._config["layer_count"]
         embeddings = self._file.read_integers("embeddings", "i1")
         self._embeddings = embeddings.reshape(self._config["vocabulary_size"], -1)
         frequencies = np.frombuffer(self._file.read_section("rope_frequencies"), "<u8")
@@ -66,7 +69,12 @@ class Sequence:
         return self._apply_matrix(index, values, scale, 16, NARROW_LIMIT_BITS)
 
     def _add_to_residual(self, index: int, residual: Vector, activations: Vector) -> Vector:
-        values, scale = operations.quantize_input(activations, WIDE_UNIT, self._input_limits[index])
+        limit = self._input_limits[index]
+        if self._version == 2 and index % 4 == 3:
+            block_size = self._config["feed_forward_block_size"]
+            values, scale = operations.quantize_down_input(activations, limit, block_size)
+        else:
+            values, scale = operations.quantize_input(activations, WIDE_UNIT, limit)
         branch = self._apply_matrix(index, values, scale, 32, WIDE_LIMIT_BITS)
         return operations.clamp(residual + branch, WIDE_LIMIT_BITS)
 

@@ -26,7 +26,7 @@ class ModelFile:
     def __init__(self, directory: Path) -> None:
         self._content = (directory / "model.bin").read_bytes()
         magic, version, offset, size, digest = FILE_HEADER.unpack_from(self._content)
-        if magic != b"CODEDLMM" or version not in (1, 2):
+        if magic != b"CODEDLMM" or version not in (1, 2, 3):
             raise ValueError(f"unexpected magic {magic!r} or version {version}")
         index = json.loads(self._read_range(offset, size, digest.hex()))
         self.config: dict[str, Any] = index["config"]
@@ -117,7 +117,7 @@ def write_model_file(directory: Path, config: dict[str, Any], sections: dict[str
             "sha256": hashlib.sha256(content).hexdigest(),
         }
         body += content.ljust(_round_up(len(content), ALIGNMENT), b"\0")
-    version = 2 if "matrix_input_limits" in config else 1
+    version = 3 if "arithmetic_version" in config else 2 if "matrix_input_limits" in config else 1
     index = json.dumps(
         {"format_version": version, "name": directory.name, "config": config, "sections": entries}
     ).encode()

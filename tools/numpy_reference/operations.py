@@ -1,6 +1,7 @@
 """The operations and the sampler of docs/reference/arithmetic.md, under the same names."""
 
 import math
+from fractions import Fraction
 from typing import NamedTuple
 
 import numpy as np
@@ -41,6 +42,10 @@ def get_max_magnitude(values: Vector) -> int:
 def make_scale(value: int, exponent: int) -> Scale:
     shift = value.bit_length() - 15
     return Scale(value >> shift, exponent + shift)
+
+
+def convert_to_fraction(scale: Scale) -> Fraction:
+    return scale.mantissa * Fraction(2) ** scale.exponent
 
 
 def exp2(values: Vector) -> Vector:
@@ -85,6 +90,28 @@ def quantize_input(values: Vector, unit: Scale, limit: int) -> tuple[Vector, Sca
     step = choose_step(rotated, limit, 15)
     scale = make_scale(step.mantissa * unit.mantissa, step.exponent + unit.exponent + shift)
     return divide_by_step(rotated, step), scale
+
+
+def quantize_down_input(values: Vector, limit: int, block_size: int) -> tuple[Vector, Scale]:
+    """For version 2."""
+    block_count = len(values) // block_size
+    if limit > 63 or block_count < 2:
+        return quantize_input(values, WIDE_UNIT, limit)
+    blocks = [rotate(block) for block in np.split(values, block_size * np.arange(1, block_count))]
+
+    def choose_largest_step(parts: list[tuple[Vector, int]], step_limit: int) -> Scale:
+        steps = [(choose_step(rotated, step_limit, 15), shift) for rotated, shift in parts]
+        return max((Scale(m, e + shift) for (m, e), shift in steps), key=convert_to_fraction)
+
+    first_step = choose_largest_step(blocks[:1], limit)
+    step = make_scale(first_step.mantissa * 137, first_step.exponent - 7)
+    if convert_to_fraction(choose_largest_step(blocks, 127)) > convert_to_fraction(step):
+        step = choose_largest_step(blocks, limit)
+    parts = [
+        divide_by_step(rotated, Scale(step.mantissa, step.exponent - shift))
+        for rotated, shift in blocks
+    ]
+    return np.concatenate(parts), Scale(step.mantissa, step.exponent - 32)
 
 
 def quantize_head(values: Vector, exponent: int) -> tuple[Vector, int]:

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "kernels/instruction_set.h"
+#include "model/model_config.h"
 
 // Floating-point vector operations for the importer.
 
@@ -70,5 +71,8 @@ void NormalizeVector(std::span<float> values);
 void RotateFloats(std::span<float> values);
 // Writes the unit vector that H maps to a multiple of `rotated`, or zeros.
 void UnrotateToUnitVector(std::span<const int8_t> rotated, std::span<float> values);
+// `vectors` is [channel][vector]. Replaces the rotation of each whole vector by that of `blocks`,
+// keeping its norm.
+void ConvertToBlockRotation(std::span<const InputBlock> blocks, std::span<float> vectors);
 
 }  // namespace codedlm::model

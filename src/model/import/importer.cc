@@ -217,6 +217,8 @@ Result<ImportLoss> ImportModel(const ImportOptions& options, ThreadPool& pool) {
   CODEDLM_ASSIGN_OR_RETURN(SourceConfig config,
                            ReadSourceConfig(options.source_directory, options.weight_bits));
   config.model.context_length = std::min(config.model.context_length, options.max_context_length);
+  SetArithmeticVersion(options.arithmetic_version, config.model);
+  config.model.has_narrow_cache = options.has_narrow_cache.value_or(config.model.has_narrow_cache);
   CODEDLM_ASSIGN_OR_RETURN(Checkpoint checkpoint,
                            OpenCheckpoint(options.source_directory, files, config));
   CODEDLM_ASSIGN_OR_RETURN(Bytes bundle, text::ImportTextBundle(options.source_directory));

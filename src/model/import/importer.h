@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "base/thread_pool.h"
 #include "model/import/quantization_loss.h"
+#include "model/model_config.h"
 
 namespace codedlm::model {
 
@@ -19,6 +20,8 @@ struct ImportOptions {
   std::filesystem::path output_directory;
   std::string name;          // Empty selects GetDefaultModelName.
   uint32_t weight_bits = 5;  // 4, 5 or 8.
+  uint32_t arithmetic_version = kLatestArithmeticVersion;
+  std::optional<bool> has_narrow_cache;  // Replaces the version's default.
   // The import fails if the 8-bit model's KL divergence from the float model exceeds this, in nats.
   double max_divergence = kMaxExpectedDivergence;
   uint32_t max_context_length = UINT32_MAX;  // Lowers the context length of the source.

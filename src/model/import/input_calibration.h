@@ -14,7 +14,7 @@ namespace codedlm::model {
 struct MatrixCalibration {
   // [column]. The input channel is to be multiplied by its gain, and the weight column divided.
   std::vector<float> input_gains;
-  // For ErrorFeedback, from the inputs after the gains and the rotation.
+  // For ErrorFeedback, from the inputs after the gains and the rotation of the whole row.
   Buffer<float> input_directions;
   // The root mean square of the 8-bit weights after the division, in their original steps.
   float weight_deviation = 0;

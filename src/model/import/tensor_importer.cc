@@ -2,6 +2,7 @@
 
 #include "kernels/packed_matrix.h"
 #include "model/default_precision.h"
+#include "model/import/float_vector.h"
 #include "model/import/layer_conversion.h"
 #include "model/model_sections.h"
 
@@ -56,20 +57,25 @@ class TensorImporter {
     const MatrixRecipe recipe = {
         .tensors = {embeddings},
         .row_factors = std::vector<float>(config_.model.vocabulary_size, 1),
-        .column_factors = std::vector<float>(config_.model.hidden_size, 1),
-        .has_rotated_input = false};
+        .column_factors = std::vector<float>(config_.model.hidden_size, 1)};
     CODEDLM_ASSIGN_OR_RETURN(QuantizedMatrix matrix, QuantizeMatrix(recipe, {}, pool_));
     parameters_.embedding_scales = std::move(matrix.row_scales);
     return writer_.AddSection(kEmbeddingSection, ViewBytes(matrix.weights));
   }
 
-  Status ImportNextMatrix(const MatrixRecipe& recipe) {
+  Status ImportNextMatrix(MatrixRecipe recipe) {
     const ModelConfig& model = config_.model;
     const uint32_t index = GetNextMatrixIndex();
     progress_.ReportProgress(static_cast<double>(index) / model.GetMatrixCount());
     RoundingRule rule = {.max_level = model.GetMaxWeightMagnitude() - 1};
     if (model.weight_bits == 5) rule.deviation = GetWeightDeviation(model.GetWeightBits(index));
-    if (!calibrations_.empty()) rule.input_directions = calibrations_[index].input_directions;
+    for (uint32_t block = 0; block < model.GetInputBlockCount(index); ++block) {
+      recipe.rotated_blocks.push_back(model.GetInputBlock(index, block));
+    }
+    Buffer<float> directions;
+    if (!calibrations_.empty()) directions = calibrations_[index].input_directions;
+    ConvertToBlockRotation(recipe.rotated_blocks, directions);
+    rule.input_directions = directions;
     CODEDLM_ASSIGN_OR_RETURN(QuantizedMatrix matrix, QuantizeMatrix(recipe, rule, pool_));
     parameters_.row_scales.push_back(std::move(matrix.row_scales));
     const MatrixShape shape = model.GetMatrixShape(index);

@@ -41,13 +41,18 @@ float FindMaxMagnitude(std::span<const float> values) {
 
 // With H the rotation of `passes` passes, W x = (W H^T / 2^passes) (H x).
 void TransformRow(const MatrixRecipe& recipe, size_t row, std::span<float> values) {
-  const int pass_count =
-      recipe.has_rotated_input ? kernels::GetRotationPassCount(values.size()) : 0;
-  const float row_factor = std::ldexp(recipe.row_factors[row], -pass_count);
-  kernels::RunVectorized([=, factors = recipe.column_factors.data()] {
-    for (size_t i = 0; i < values.size(); ++i) values[i] = values[i] * factors[i] * row_factor;
-  });
-  if (recipe.has_rotated_input) RotateFloats(values);
+  const auto scale_block = [&](InputBlock block, int pass_count) {
+    const std::span part = values.subspan(block.first_column, block.column_count);
+    const float row_factor = std::ldexp(recipe.row_factors[row], -pass_count);
+    kernels::RunVectorized([=, factors = &recipe.column_factors[block.first_column]] {
+      for (size_t i = 0; i < part.size(); ++i) part[i] = part[i] * factors[i] * row_factor;
+    });
+    return part;
+  };
+  if (recipe.rotated_blocks.empty()) scale_block({0, static_cast<uint32_t>(values.size())}, 0);
+  for (const InputBlock block : recipe.rotated_blocks) {
+    RotateFloats(scale_block(block, kernels::GetRotationPassCount(block.column_count)));
+  }
 }
 
 float ChooseRowScale(std::span<const float> values, const RoundingRule& rule) {

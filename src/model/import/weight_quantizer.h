@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "base/thread_pool.h"
 #include "model/import/safetensors_reader.h"
+#include "model/model_config.h"
 #include "model/model_parameters.h"
 
 // Streams floating-point matrices a few rows at a time. No result depends on the thread count.
@@ -20,8 +21,8 @@ struct MatrixRecipe {
   std::vector<SourceTensor> tensors;  // Two-dimensional, with equal column counts.
   std::vector<float> row_factors;
   std::vector<float> column_factors;
-  // Whether the matrix must undo the rotation that the graph applies to its input.
-  bool has_rotated_input = true;
+  // The graph rotates these parts of the input, which the matrix undoes. Empty for the embeddings.
+  std::vector<InputBlock> rotated_blocks;
 };
 
 struct QuantizedMatrix {
