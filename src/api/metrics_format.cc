@@ -15,8 +15,8 @@ class MetricSet {
   };
   using Labels = std::vector<Label>;
 
-  void AddCounter(std::string_view name, std::string_view help, uint64_t value,
-                  Labels labels = {}) {
+  template <typename Number>
+  void AddCounter(std::string_view name, std::string_view help, Number value, Labels labels = {}) {
     AddSample(fmt::format("{}_total", name), help, "counter", static_cast<double>(value),
               std::move(labels));
   }
@@ -123,6 +123,16 @@ void AddBoardMetrics(MetricSet& metrics, const std::string& node, const BoardRea
               8e-6);
   add_reading("node_certificate_expiry_timestamp_seconds", "Expiry of the HTTPS certificate.",
               board.certificate_expiry_unix_seconds, 1);
+  add_reading("node_link_down_count", "Losses of the link's carrier in the last hour.",
+              board.link_down_count, 1);
+  add_reading("node_link_error_ratio", "Damaged frames among the recently received ones.",
+              board.link_errors_per_million_frames, 1e6);
+  add_reading("node_memory_budget_bytes", "The memory that the node may use.", board.memory_bytes,
+              1);
+  if (board.busy_microseconds) {
+    metrics.AddCounter("node_busy_seconds", "CPU time of the node, without polling.",
+                       static_cast<double>(*board.busy_microseconds) / 1e6, {{"node", node}});
+  }
   if (board.version.empty()) return;
   metrics.AddGauge("node_info", "1, with the node's version.", 1,
                    {{"node", node}, {"version", board.version}});

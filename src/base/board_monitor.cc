@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <fstream>
 
+#include "base/busy_time.h"
 #include "base/file.h"
 #include "base/version.h"
 
@@ -82,6 +83,7 @@ BoardReadings BoardMonitor::GetReadings() const {
   const std::optional<Duration> sync_time =
       probe_age >= kHungProbeAge ? probe_age : sync_times_.GetUpperQuartile();
   BoardReadings readings = readings_;
+  readings.busy_microseconds = GetBusyTime() / std::chrono::microseconds(1);
   if (sync_time) {
     readings.disk_sync_microseconds =
         std::min<int64_t>(*sync_time / std::chrono::microseconds(1), UINT32_MAX);

@@ -33,6 +33,13 @@ proto::BoardReadings EncodeBoardReadings(const BoardReadings& readings) {
   if (const auto value = readings.certificate_expiry_unix_seconds) {
     message.set_certificate_expiry_unix_seconds(*value);
   }
+  if (const auto value = readings.link_down_count) message.set_link_down_count(*value);
+  if (const auto value = readings.link_errors_per_million_frames) {
+    message.set_link_errors_per_million_frames(*value);
+  }
+  message.set_has_energy_efficient_ethernet(readings.has_energy_efficient_ethernet);
+  if (const auto value = readings.memory_bytes) message.set_memory_bytes(*value);
+  if (const auto value = readings.busy_microseconds) message.set_busy_microseconds(*value);
   return message;
 }
 
@@ -47,7 +54,13 @@ BoardReadings DecodeBoardReadings(const proto::BoardReadings& message) {
           message.has_disk_error(),
           make_optional(message.has_link_mbit_per_second(), message.link_mbit_per_second()),
           make_optional(message.has_certificate_expiry_unix_seconds(),
-                        message.certificate_expiry_unix_seconds())};
+                        message.certificate_expiry_unix_seconds()),
+          make_optional(message.has_link_down_count(), message.link_down_count()),
+          make_optional(message.has_link_errors_per_million_frames(),
+                        message.link_errors_per_million_frames()),
+          message.has_energy_efficient_ethernet(),
+          make_optional(message.has_memory_bytes(), message.memory_bytes()),
+          make_optional(message.has_busy_microseconds(), message.busy_microseconds())};
 }
 
 }  // namespace codedlm::protocol
