@@ -28,12 +28,14 @@ def run_benchmark(model_directory, *measures):
 def test_measures_print_figures_and_check_answers(tiny_model):
     measures = ["fault-cost:30", "decode:2", "interference:3", "slow-device:2", "leader-loss:6"]
     measures += ["prompt:200", "question:200", "long-prompt:2", "context:3", "rebuild:2"]
-    measures += ["slow-leader:4"]
-    result = run_benchmark(tiny_model, *measures)
+    measures += ["slow-leader:4", "sessions:3"]
+    options = ["--stalls", "per-second", "--scale-memory", "--variant", "--boards 14"]
+    result = run_benchmark(tiny_model, *measures, *options)
     assert result.returncode == 0, result.stdout + result.stderr
     *lines, verdict = result.stdout.splitlines()[2:]
     assert [line.split(": ")[0] for line in lines if not line.startswith(" ")] == measures
     assert verdict.startswith("every answer equals the reference")
+    assert re.search(r"^  CPU of the busiest owner +\d", result.stdout, re.MULTILINE)
 
 
 def test_kept_station_forgets_its_liars_and_saved_answers_are_checked_later(tiny_model, tmp_path):

@@ -7,6 +7,7 @@ Prints one line per measure and variant, and then compares every answer with the
 """
 
 import argparse
+import math
 import os
 import shlex
 import shutil
@@ -20,10 +21,17 @@ from pathlib import Path
 
 from benchmark_tool import rooflines
 from benchmark_tool.board import measure_board
-from benchmark_tool.emulation import SLOW_CORE_COUNT, add_emulation_arguments, emulate_hardware
+from benchmark_tool.emulation import add_emulation_arguments, emulate_hardware, make_thread_options
 from benchmark_tool.kept_station import reset_station
 from benchmark_tool.measures import MEASURES
-from benchmark_tool.station_driver import StationDriver, TrafficOptions, draw_shared_prefixes
+from benchmark_tool.model_shape import make_memory_options
+from benchmark_tool.station_driver import (
+    STALL_MODES,
+    StationDriver,
+    TrafficOptions,
+    draw_shared_prefixes,
+)
+from benchmark_tool.timed_stalls import DEFAULT_STALLS_PER_S
 from load_tool import generators
 from load_tool.checker import check_outcomes, check_station_events, find_violations
 from load_tool.errors import LoadToolError
@@ -40,6 +48,12 @@ def parse_measure(text: str) -> tuple[str, int | None]:
             f"{text!r} is not NAME or NAME:REQUEST_COUNT; the names are {', '.join(MEASURES)}"
         )
     return name, int(count) if separator else None
+
+
+def parse_rate(text: str) -> float:
+    if not 0 < float(text) < math.inf:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a positive number")
+    return float(text)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -66,7 +80,7 @@ def parse_arguments() -> argparse.Namespace:
         "--prompt-scale",
         type=float,
         default=1,
-        help="multiplies the prompt lengths of peak, context, rebuild and long-prompt",
+        help="multiplies the prompt lengths of peak, context, sessions, rebuild and long-prompt",
     )
     parser.add_argument(
         "--window-s",
@@ -77,6 +91,24 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="chooses the faults and prompt lengths")
     parser.add_argument("--no-faults", action="store_true", help="no liars, stalls or reboot")
     parser.add_argument("--no-liars", action="store_true", help="only the stalls and the reboot")
+    parser.add_argument(
+        "--stalls",
+        choices=STALL_MODES,
+        default="per-round",
+        help="a device stalls in 1 round of 1,000, at --stalls-per-s, or never",
+    )
+    parser.add_argument(
+        "--stalls-per-s",
+        type=parse_rate,
+        default=DEFAULT_STALLS_PER_S,
+        metavar="RATE",
+        help="of each device, for --stalls per-second",
+    )
+    parser.add_argument(
+        "--scale-memory",
+        action="store_true",
+        help="for a model with fewer layers than --preset: reduces the cache memory in proportion",
+    )
     parser.add_argument(
         "--sharing",
         choices=generators.SHARING_MODES,
@@ -99,12 +131,15 @@ def measure_variant(variant: str, arguments: argparse.Namespace) -> list[RunHist
         has_faults=not arguments.no_faults,
         has_liars=not arguments.no_liars,
         sharing=arguments.sharing,
+        stalls=arguments.stalls,
+        stalls_per_s=arguments.stalls_per_s,
     )
     parser = argparse.ArgumentParser(prog="scripts/benchmark --variant", allow_abbrev=False)
     add_emulation_arguments(parser)
     emulation, up_arguments = parser.parse_known_args(["--faulty-devices", *shlex.split(variant)])
-    if emulation.slow_cores:
-        up_arguments[:0] = ["--coordinator-option", f"thread_count={SLOW_CORE_COUNT}"]
+    up_arguments[:0] = make_thread_options(emulation)
+    if arguments.scale_memory:
+        up_arguments[:0] = make_memory_options(arguments.model, arguments.preset, up_arguments)
     if "--pin-cores" not in up_arguments:
         up_arguments.append("--pin-cores")
     if shared_prefixes := draw_shared_prefixes(options):
@@ -115,8 +150,8 @@ def measure_variant(variant: str, arguments: argparse.Namespace) -> list[RunHist
         )
         reset_station(directory)
         station = stack.enter_context(start_station(arguments.model, directory, up_arguments))
-        stack.enter_context(emulate_hardware(station, emulation))
-        driver = StationDriver(station, options, shared_prefixes)
+        slow_nodes = stack.enter_context(emulate_hardware(station, emulation))
+        driver = StationDriver(station, options, shared_prefixes, slow_nodes)
         if arguments.histories:
             stack.callback(save_histories, driver, arguments.histories)
         for name, request_count in arguments.measures:

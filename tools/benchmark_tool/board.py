@@ -65,7 +65,7 @@ def measure_board(words: Sequence[str]) -> int:
         )
         link_probe.receive_stream(arguments.listen, accept_timeout_s=None)
         return 0
-    if not rooflines.get_kernel_benchmark_path().exists():
+    if not rooflines.KERNEL_BENCHMARK_PATH.exists():
         build_script = Path(__file__).resolve().parents[2] / "scripts/build"
         if subprocess.run([build_script, "kernels_benchmark"]).returncode != 0:
             return 2

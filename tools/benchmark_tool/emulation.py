@@ -8,7 +8,7 @@ import os
 import subprocess
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from itertools import cycle
+from itertools import cycle, islice
 from pathlib import Path
 
 from load_tool.errors import LoadToolError
@@ -18,6 +18,7 @@ from load_tool.station import LocalStation, Node, run_command
 
 EMULATOR_PATH = Path(__file__).resolve().parents[2] / "build/bin/codedlm-emulator"
 SLOW_CORE_COUNT = 4
+SLOW_CORE_SPEED = 1 / 3
 COMPUTE_THREAD_NAMES = ("engine", "io", "worker")
 
 
@@ -36,11 +37,34 @@ def add_emulation_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help=f"each coordinator gets {SLOW_CORE_COUNT} cores at a third of the speed",
     )
+    parser.add_argument(
+        "--slow-device-cores",
+        type=int,
+        choices=range(1, SLOW_CORE_COUNT + 1),
+        metavar="COUNT",
+        help=f"each device gets this many such cores; a board has {SLOW_CORE_COUNT}",
+    )
+
+
+def make_thread_options(arguments: argparse.Namespace) -> list[str]:
+    """Returns the `up` arguments that give each slow core a thread."""
+    options = []
+    if arguments.slow_cores:
+        options += ["--coordinator-option", f"thread_count={SLOW_CORE_COUNT}"]
+    if arguments.slow_device_cores:
+        options += ["--device-option", f"thread_count={arguments.slow_device_cores}"]
+    return options
+
+
+def get_node_cores(node: Node) -> list[int]:
+    """Returns the cores of a node of `codedlm up --pin-cores`, whether or not it runs."""
+    command = node.entry["command"]
+    return [int(core) for core in command[command.index("--cpu-list") + 1].split(",")]
 
 
 @contextmanager
-def emulate_hardware(station: LocalStation, arguments: argparse.Namespace) -> Iterator[None]:
-    """`arguments` are those of add_emulation_arguments."""
+def emulate_hardware(station: LocalStation, arguments: argparse.Namespace) -> Iterator[list[Node]]:
+    """Yields the nodes with slow cores. `arguments` are those of add_emulation_arguments."""
     switch_core_count = arguments.switch_cores if "link_mbit_per_s" in station.cluster else 0
     if (arguments.loss_fraction or arguments.delay_us) and switch_core_count <= 0:
         raise LoadToolError("--loss-fraction and --delay-us need --link-mbit-per-s and a switch")
@@ -51,9 +75,12 @@ def emulate_hardware(station: LocalStation, arguments: argparse.Namespace) -> It
         if switch_core_count > 0:
             cores = _take_cores(free_cores, switch_core_count, "--switch-cores")
             stack.enter_context(run_switch(station, cores, arguments))
-        if arguments.slow_cores:
-            stack.enter_context(_slow_down_coordinators(station, free_cores))
-        yield
+        core_counts = dict.fromkeys(station.coordinators, arguments.slow_cores and SLOW_CORE_COUNT)
+        core_counts |= dict.fromkeys(station.devices, arguments.slow_device_cores)
+        core_counts = {node: count for node, count in core_counts.items() if count}
+        if core_counts:
+            stack.enter_context(_slow_down_nodes(core_counts, free_cores))
+        yield list(core_counts)
 
 
 def _take_cores(free_cores: list[int], core_count: int, option: str) -> list[int]:
@@ -113,20 +140,24 @@ def run_switch(
 
 
 @contextmanager
-def _slow_down_coordinators(station: LocalStation, free_cores: list[int]) -> Iterator[None]:
+def _slow_down_nodes(core_counts: dict[Node, int], free_cores: list[int]) -> Iterator[None]:
+    added_count = sum(core_counts.values()) - len(core_counts)
+    added_cores = iter(_take_cores(free_cores, added_count, "the emulation of slow cores"))
     cores_by_node = {
-        node: [
-            min(os.sched_getaffinity(node.process.pid)),
-            *_take_cores(free_cores, SLOW_CORE_COUNT - 1, "--slow-cores"),
-        ]
-        for node in station.coordinators
+        node: [*get_node_cores(node), *islice(added_cores, count - 1)]
+        for node, count in core_counts.items()
     }
     slow_cores = [core for cores in cores_by_node.values() for core in cores]
+    other_cores = sorted(os.sched_getaffinity(0) - set(slow_cores))
+    if not other_cores or len(set(slow_cores)) < len(slow_cores):
+        raise LoadToolError(
+            f"the emulation needs {len(slow_cores)} slow cores and one other core, "
+            f"and this process may use {len(os.sched_getaffinity(0))}"
+        )
     with ExitStack() as stack:
         for node, cores in cores_by_node.items():
             stack.callback(_move_node, node, cores[:1])
-            # The calibration needs idle cores.
-            _move_node(node, sorted(os.sched_getaffinity(0) - set(slow_cores)))
+            _move_node(node, other_cores)  # The calibration needs idle cores.
         stack.enter_context(
             _run_emulator(EMULATOR_PATH, "slow-cores", "--cores", _format_cores(slow_cores))
         )
@@ -143,6 +174,8 @@ def _pin_compute_threads(node: Node, cores: Sequence[int]) -> None:
         for path in Path(f"/proc/{node.process.pid}/task").iterdir()
     }
     thread_ids = [key for key, name in name_by_thread_id.items() if name in COMPUTE_THREAD_NAMES]
+    if node.kind == "device":  # It starts its compute threads before all others.
+        thread_ids = list(name_by_thread_id)[: len(cores)]
     for thread_id, core in zip(thread_ids, cycle(cores)):
         os.sched_setaffinity(thread_id, [core])
 

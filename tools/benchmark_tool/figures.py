@@ -2,6 +2,7 @@
 
 import math
 import statistics
+from collections import Counter
 from itertools import pairwise
 
 from load_tool.history import ClientHistory, RunHistory
@@ -104,6 +105,18 @@ def format_load(history: RunHistory) -> str:
         f"{summarize_history(history)['bytes_per_computed_token'] / 1e6:.1f} MB, "
         f"hedged {hedge_count / round_count:.0%}"
     )
+
+
+def format_peak_memory(history: RunHistory) -> str:
+    """A coordinator's figure includes its etcd member."""
+    bytes_by_node: Counter[str] = Counter()
+    for name, usage in history.processes.items():
+        bytes_by_node[name.replace("etcd", "coordinator")] += usage.peak_resident_bytes
+    coordinator_bytes, device_bytes = (
+        max(count for name, count in bytes_by_node.items() if name.startswith(kind))
+        for kind in ("coordinator", "device")
+    )
+    return f"peak memory {coordinator_bytes / 1e6:.0f}/{device_bytes / 1e6:.0f} MB"
 
 
 def _format_percentiles(values: JsonObject, decimals: int, *names: str) -> str:

@@ -1,6 +1,8 @@
 """The measures of one long prompt, alone on the station or beside a few running answers."""
 
 from benchmark_tool import figures
+from benchmark_tool.decode_window import run_answers
+from benchmark_tool.limits import run_prompts
 from benchmark_tool.station_driver import StationDriver
 from load_tool.history import ClientHistory, RunHistory
 from load_tool.runner import RunOptions
@@ -11,19 +13,22 @@ LONG_PROMPT_TOKEN_COUNT = 4000
 
 
 def measure_prompt(driver: StationDriver, prompt_token_count: int) -> str:
-    history = _run_question(driver, prompt_token_count, 1)
-    return f"{_format_prompt(history, history.clients[0])}, {figures.format_load(history)}"
+    driver.warm_up(has_faults=driver.options.has_faults)
+    history, limits = run_prompts(driver, driver.make_requests(1, prompt_token_count, 1))
+    return f"{_format_prompt(history, history.clients[0])}, {figures.format_load(history)}{limits}"
 
 
 def measure_question(driver: StationDriver, prompt_token_count: int) -> str:
-    history = _run_question(driver, prompt_token_count, ANSWER_TOKEN_COUNT)
+    driver.warm_up(has_faults=driver.options.has_faults)
+    requests = driver.make_requests(1, prompt_token_count, ANSWER_TOKEN_COUNT)
+    result = run_answers(driver, {"requests": requests, "faults": []})
+    history = result.history
     client = history.clients[0]
     if client.outcome != "completed":
         return client.outcome
-    first_s, *_, last_s = client.token_times_s
     return (
-        f"completion {last_s - client.submitted_s:.1f} s, {_format_prompt(history, client)}, "
-        f"answer {(ANSWER_TOKEN_COUNT - 1) / (last_s - first_s):.1f} tokens/s"
+        f"completion {client.token_times_s[-1] - client.submitted_s:.1f} s, "
+        f"{_format_prompt(history, client)}\n answer: {result.text}"
     )
 
 
@@ -48,13 +53,6 @@ def measure_long_prompt(driver: StationDriver, answer_count: int) -> str:
         f"{_format_prompt(history, prompt_client)}; "
         f"{figures.format_gap_change(answer_clients, start_s, end_s)}"
     )
-
-
-def _run_question(
-    driver: StationDriver, prompt_token_count: int, answer_token_count: int
-) -> RunHistory:
-    driver.warm_up(has_faults=driver.options.has_faults)
-    return driver.run_requests(driver.make_requests(1, prompt_token_count, answer_token_count))
 
 
 def _format_prompt(history: RunHistory, client: ClientHistory) -> str:

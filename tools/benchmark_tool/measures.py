@@ -3,7 +3,8 @@
 import secrets
 from collections.abc import Callable
 
-from benchmark_tool import figures, lone_question, rooflines
+from benchmark_tool import decode_window, figures, lone_question, rooflines
+from benchmark_tool.limits import run_prompts
 from benchmark_tool.lone_question import LONG_PROMPT_TOKEN_COUNT, QUESTION_TOKEN_COUNT
 from benchmark_tool.station_driver import SESSION_COUNT, StationDriver
 from load_tool import generators
@@ -17,25 +18,6 @@ PEAK_REQUEST_COUNT = 100
 # Of the tokens. By then nearly every prompt of a burst is prefilled.
 LEADER_FAULT_FRACTION = 0.6
 SLOW_LEADER_CPU_FRACTION = 0.06
-CONTEXT_TOKEN_COUNT = 900
-
-
-def measure_decode(driver: StationDriver, request_count: int) -> str:
-    driver.warm_up(has_faults=driver.options.has_faults)
-    requests = driver.make_requests(request_count, 1, driver.options.answer_token_count)
-    return figures.format_throughput(driver.run_requests(requests))
-
-
-def measure_context(driver: StationDriver, request_count: int) -> str:
-    """Measures decode at long contexts, which are one cached prefix and 4 distinct tokens each."""
-    options = driver.options
-    driver.warm_up(has_faults=options.has_faults)
-    prefixes = {"p": driver.make_prefix(round((CONTEXT_TOKEN_COUNT - 4) * options.prompt_scale))}
-    # The first run computes the prefix, and makes it resident on every owner.
-    for max_tokens in (8, options.answer_token_count):
-        requests = [r | {"prefix": "p"} for r in driver.make_requests(request_count, 4, max_tokens)]
-        history = driver.run_document({"prefixes": prefixes, "requests": requests, "faults": []})
-    return figures.format_throughput(history)
 
 
 def measure_rebuild(driver: StationDriver, request_count: int) -> str:
@@ -65,9 +47,9 @@ def measure_rebuild(driver: StationDriver, request_count: int) -> str:
 def measure_prefill(driver: StationDriver, request_count: int) -> str:
     driver.warm_up(has_faults=driver.options.has_faults)
     requests = driver.make_requests(request_count, 4 * driver.options.answer_token_count, 1)
-    history = driver.run_requests(requests)
+    history, limits = run_prompts(driver, requests)
     token_rate = summarize_history(history)["prompt_tokens"] / history.duration_s
-    return f"{token_rate:.1f} tokens/s, {figures.format_load(history)}"
+    return f"{token_rate:.1f} tokens/s, {figures.format_load(history)}{limits}"
 
 
 def measure_interference(driver: StationDriver, request_count: int) -> str:
@@ -130,7 +112,8 @@ def measure_slow_device(driver: StationDriver, request_count: int) -> str:
         generators.make_fault("throttle", name, 1, cpu_fraction=1),
     ]
     requests = driver.make_requests(request_count, 1, options.answer_token_count)
-    return f"{name}, {figures.format_throughput(driver.run_requests(requests, faults))}"
+    document = {"requests": requests, "faults": faults}
+    return f"{name}, {decode_window.run_answers(driver, document).text}"
 
 
 def measure_leader_loss(driver: StationDriver, request_count: int) -> str:
@@ -206,9 +189,10 @@ def measure_rooflines(driver: StationDriver, core_count: int) -> str:
 
 # The function of each measure, and its default count.
 MEASURES: dict[str, tuple[Callable[[StationDriver, int], str], int]] = {
-    "decode": (measure_decode, SESSION_COUNT),
-    "single": (measure_decode, 1),
-    "context": (measure_context, SESSION_COUNT),
+    "decode": (decode_window.measure_decode, SESSION_COUNT),
+    "single": (decode_window.measure_decode, 1),
+    "context": (decode_window.measure_context, SESSION_COUNT),
+    "sessions": (decode_window.measure_sessions, SESSION_COUNT),
     "rebuild": (measure_rebuild, SESSION_COUNT),
     "prefill": (measure_prefill, 6),
     "interference": (measure_interference, SESSION_COUNT),

@@ -1,20 +1,25 @@
 """Measures the limits of the hardware under an idle station: compute, DRAM and links."""
 
 import json
+import math
 import os
 import statistics
 import sys
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from load_tool.errors import LoadToolError
-from load_tool.station import LocalStation, get_binary_path, run_command
+from load_tool.station import LocalStation, run_command
 
-MIN_BENCHMARK_TIME_S = 1
+MIN_BENCHMARK_TIME_S = 0.5
 MEMORY_BENCHMARK_NAME = "MemoryBandwidth/streams:4"
 # Of a 5-bit model's data and parity shards.
 WEIGHT_BIT_COUNTS = (5, 8)
-BATCH_SIZES = (8, 25)
+BATCH_SIZES = (8, 32)
+KERNEL_BATCH_SIZES = (1, 4, 8, 16, 32, 128)
+# Also under CODEDLM_BINARY, so that every version has the same roofline.
+KERNEL_BENCHMARK_PATH = Path(__file__).resolve().parents[2] / "build/bin/kernels_benchmark"
 
 
 def describe_processor() -> str:
@@ -26,16 +31,26 @@ def describe_processor() -> str:
     return f"{fields['model name']}, family {fields.get('cpu family')} model {fields.get('model')}"
 
 
-def get_kernel_benchmark_path() -> Path:
-    return get_binary_path().with_name("kernels_benchmark")
+def get_kernel_name(bit_count: int, batch_size: int, preset: str = "13b") -> str:
+    shard = "13b/896x5120" if preset == "13b" else "small/96x512"
+    return f"Multiply/{shard}/bits:{bit_count}/input_bits:6/inputs:{batch_size}"
 
 
-def get_kernel_name(bit_count: int, batch_size: int) -> str:
-    return f"Multiply/13b/896x5120/bits:{bit_count}/input_bits:6/inputs:{batch_size}"
+def round_batch_size(batch_size: int) -> int:
+    """Returns the nearest batch size that kernels_benchmark has."""
+    return min(KERNEL_BATCH_SIZES, key=lambda size: abs(math.log(size / batch_size)))
 
 
-def measure_total_rate(cores: list[int], benchmark_name: str, counter_name: str) -> float:
+def measure_total_rate(cores: Sequence[int], benchmark_name: str, counter_name: str) -> float:
     return sum(_measure_core_rates(cores, benchmark_name, counter_name))
+
+
+def measure_shard_rate(cores: Sequence[int], preset: str, batch_size: int) -> float:
+    """Returns the multiply-adds per second of all `cores`, half of them on parity shards."""
+    return statistics.harmonic_mean(
+        measure_total_rate(cores, get_kernel_name(bit_count, batch_size, preset), "MAC")
+        for bit_count in WEIGHT_BIT_COUNTS
+    )
 
 
 def measure_rooflines(station: LocalStation, core_count: int) -> str:
@@ -70,10 +85,12 @@ def _measure_rate(cores: list[int], benchmark_name: str, counter_name: str) -> f
     return statistics.median(rates) if rates else None
 
 
-def _measure_core_rates(cores: list[int], benchmark_name: str, counter_name: str) -> list[float]:
+def _measure_core_rates(
+    cores: Sequence[int], benchmark_name: str, counter_name: str
+) -> list[float]:
     def run_benchmark(core: int) -> float | None:
         output = run_command(
-            *("taskset", "--cpu-list", core, get_kernel_benchmark_path()),
+            *("taskset", "--cpu-list", core, KERNEL_BENCHMARK_PATH),
             f"--benchmark_filter=^{benchmark_name}$",
             f"--benchmark_min_time={MIN_BENCHMARK_TIME_S}",
             "--benchmark_format=json",

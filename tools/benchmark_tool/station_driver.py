@@ -3,8 +3,12 @@
 import math
 import random
 import secrets
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
+from pathlib import Path
 
+from benchmark_tool.model_shape import read_model_shape
+from benchmark_tool.timed_stalls import StallSchedule, stall_devices
 from load_tool import generators
 from load_tool.errors import LoadToolError
 from load_tool.history import RunHistory
@@ -15,6 +19,7 @@ from load_tool.workload import JsonObject, Prefix, parse_workload
 
 SESSION_COUNT = 25
 MAX_SHARED_PREFIX_COUNT = 16
+STALL_MODES = ("per-round", "per-second", "none")
 
 
 @dataclass(frozen=True)
@@ -27,6 +32,8 @@ class TrafficOptions:
     has_faults: bool
     has_liars: bool
     sharing: str
+    stalls: str  # One of STALL_MODES.
+    stalls_per_s: float
 
 
 def draw_shared_prefixes(options: TrafficOptions) -> list[Prefix]:
@@ -40,8 +47,16 @@ class StationDriver:
     """Every prompt has new tokens, so no run finds the blocks of an earlier run in the cache."""
 
     def __init__(
-        self, station: LocalStation, options: TrafficOptions, shared_prefixes: list[Prefix]
+        self,
+        station: LocalStation,
+        options: TrafficOptions,
+        shared_prefixes: list[Prefix],
+        slow_nodes: list[Node],
     ) -> None:
+        self.model = read_model_shape(Path(station.cluster["model_directory"]))
+        self.slow_nodes = slow_nodes
+        # Measured multiply-adds per second, by cores and batch size.
+        self.kernel_rates: dict[tuple[tuple[int, ...], int], float] = {}
         self.station = station
         self.options = options
         self.histories: list[RunHistory] = []
@@ -49,6 +64,7 @@ class StationDriver:
         self._generator = random.Random(secrets.randbits(64))
         self._is_warm = False
         self._is_faulty = False
+        self._has_stalls = False
 
     def warm_up(self, *, has_faults: bool) -> None:
         """Touches the memory. With `has_faults`, also starts the liars and stalls of `peak`."""
@@ -108,13 +124,29 @@ class StationDriver:
         self, document: JsonObject, run_options: RunOptions | None = None
     ) -> RunHistory:
         """Returns once the nodes that the faults restarted have joined again."""
-        self.histories.append(run_workload(parse_workload(document), self.station, run_options))
+        stalls = [f for f in document["faults"] if "stall_probability" in f["params"]]
+        self._has_stalls |= bool(stalls)
+        if self.options.stalls != "per-round":
+            document = document | {"faults": [f for f in document["faults"] if f not in stalls]}
+        with self._apply_timed_stalls():
+            history = run_workload(parse_workload(document), self.station, run_options)
+        self.histories.append(history)
         if any(fault["action"] == "restart" for fault in document["faults"]):
             wait_until(
                 lambda: all(self.station.has_joined(node) for node in self.station.nodes),
                 "every node has joined",
             )
-        return self.histories[-1]
+        return history
+
+    def _apply_timed_stalls(self) -> AbstractContextManager[None]:
+        """The seed and the run's index choose the stalls, so equal commands get equal ones."""
+        options = self.options
+        if not self._has_stalls or options.stalls != "per-second":
+            return nullcontext()
+        min_ms, max_ms = generators.STALL_RANGE_MS_BY_PRESET[options.preset]
+        seed = f"{options.seed}:{len(self.histories)}"
+        schedule = StallSchedule(options.stalls_per_s, min_ms / 1000, max_ms / 1000, seed)
+        return stall_devices(self.station.devices, schedule)
 
     def _generate_peak(self, request_count: int, has_faults: bool) -> JsonObject:
         """The faults are those of the 25-request burst, so every run has the same two liars."""

@@ -20,6 +20,8 @@ def compute_reference_answers(model_directory: Path, bodies: list[JsonObject]) -
 def find_violations(history: RunHistory, model_directory: Path) -> list[str]:
     """Returns one line for each broken promise. A refusal breaks none."""
     answered = [client for client in history.clients if client.token_ids]
+    # Requests with a common prefix become neighbors, so the reference still has it in its cache.
+    answered.sort(key=lambda client: client.body["prompt"])
     bodies = [client.body | {"max_tokens": len(client.token_ids)} for client in answered]
     expected_answers = compute_reference_answers(model_directory, bodies)
     return [

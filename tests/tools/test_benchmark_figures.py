@@ -1,0 +1,90 @@
+"""The benchmark's stalls, windows, tables and memory scaling, without a station."""
+
+import itertools
+import math
+import statistics
+import subprocess
+
+import pytest
+
+from benchmark_tool.decode_window import count_tokens_until, find_common_window
+from benchmark_tool.limits import format_round_times
+from benchmark_tool.model_shape import make_memory_options, read_model_shape
+from benchmark_tool.timed_stalls import StallSchedule, stall_devices
+from load_tool.history import ClientHistory
+from load_tool.processes import find_process, wait_until
+from load_tool.station import Node, get_binary_path, run_command
+
+
+def list_stalls(schedule, device_id, count):
+    return list(itertools.islice(schedule.generate_stalls(device_id), count))
+
+
+def test_stalls_have_the_rate_and_lengths_of_their_schedule():
+    schedule = StallSchedule(stalls_per_s=0.8, min_duration_s=0.05, max_duration_s=0.5, seed="1")
+    stalls = list_stalls(schedule, 3, 10_000)
+    durations_s = [end_s - start_s for start_s, end_s in stalls]
+    assert len(stalls) / (stalls[-1][1] - sum(durations_s)) == pytest.approx(0.8, rel=0.05)
+    assert 0.05 <= min(durations_s) < max(durations_s) <= 0.5
+    assert statistics.median(durations_s) == pytest.approx(math.sqrt(0.05 * 0.5), rel=0.05)
+    assert stalls[:5] == list_stalls(schedule, 3, 5) != list_stalls(schedule, 4, 5)
+
+
+def test_a_stalled_device_is_stopped_and_continues_at_the_exit():
+    schedule = StallSchedule(stalls_per_s=1000, min_duration_s=600, max_duration_s=600, seed="1")
+    with subprocess.Popen(["sleep", "600"]) as child:
+        try:
+            process = find_process(child.pid)
+            with stall_devices([Node("device", {"id": 0}, process)], schedule):
+                wait_until(process.is_paused, "the device is stopped")
+            assert process.is_running()
+            assert not process.is_paused()
+        finally:
+            child.kill()
+
+
+def test_the_window_covers_only_the_time_in_which_all_answers_run():
+    def make_clients(*token_times_s):
+        return [ClientHistory("r", "normal", {}, token_times_s=times) for times in token_times_s]
+
+    assert find_common_window(make_clients([0, 1, 2, 3], [1.5, 2.5, 3.5])) == (1.5, 3)
+    assert find_common_window(make_clients([0, 1], [2, 3])) is None
+    assert find_common_window(make_clients([0, 1], [])) is None
+    counts = [count_tokens_until([1, 3, 3, 7], time_s) for time_s in (0, 1, 2, 3, 4, 7, 8)]
+    assert counts == [0, 1, 1.5, 3, 3.25, 4, 4]
+
+
+def test_round_times_are_means_of_each_matrix():
+    metrics = {
+        'codedlm_round_seconds_total{matrix="qkv",phase="input"}': 0.2,
+        'codedlm_round_seconds_total{matrix="qkv",phase="check"}': 0.05,
+        'codedlm_round_seconds_total{matrix="head",phase="input"}': 0,
+        'codedlm_round_count_total{matrix="qkv"}': 100,
+        'codedlm_round_count_total{matrix="head"}': 0,
+    }
+    assert [line.split()[-4:] for line in format_round_times(metrics)] == [
+        ["input", "check", "sum", "rounds"],
+        ["2.000", "0.500", "2.500", "100"],
+    ]
+    assert format_round_times({"codedlm_weight_rounds_total": 5}) == []
+
+
+def test_scaled_memory_gives_each_layer_the_cache_of_the_full_model(tiny_model):
+    shape = read_model_shape(tiny_model)
+    assert shape.layer_count == 4
+    assert shape.weight_count == 128 * (4 * (256 + 128 + 3 * 384) + 512)
+
+    def plan_cache_megabytes(*arguments):
+        lines = run_command(get_binary_path(), "plan", "--boards", 14, *arguments).splitlines()
+        return [float(line.split()[-2]) for line in lines if "memory for" in line]
+
+    options = make_memory_options(tiny_model, "small", ["--boards", "14", "--namespaces"])
+    coordinator_bytes, device_bytes, own_bytes = (word.split("=")[1] for word in options[1::2])
+    assert own_bytes == device_bytes
+    scaled = plan_cache_megabytes(
+        *("--model", tiny_model, "--memory-bytes", coordinator_bytes),
+        *("--device-memory-bytes", device_bytes),
+    )
+    full = plan_cache_megabytes("--preset", "small", "--weight-bits", shape.weight_bits)
+    assert len(full) == 2
+    assert scaled == pytest.approx([megabytes * 4 / 40 for megabytes in full], abs=0.2)
