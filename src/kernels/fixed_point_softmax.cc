@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <bit>
 
+#include "kernels/attention.h"
 #include "kernels/fixed_point_inline.h"
 #include "kernels/instruction_set.h"
 
 namespace codedlm::kernels {
 namespace {
 
-constexpr int kScoreFractionBits = 10;
 constexpr int32_t kMaskedScore = -(1 << 30);
 constexpr uint64_t kLog2OfE = 6196328019;  // In units of 2^-32.
 
@@ -19,7 +19,7 @@ struct WeightTotals {
   uint32_t folded_maximum = 0;
 };
 
-// Applies the key and query steps, giving base-2 logits in units of 2^-kScoreFractionBits, and
+// Applies the key and query steps, giving base-2 logits in units of 2^-kLogitFractionBits, and
 // returns the largest. The products fit 32 bits: 127^2 * 256 * 15^2 < 2^30.
 int32_t ApplyScoreSteps(const AttentionRow& row) {
   int32_t max_logit = kMaskedScore;
@@ -29,8 +29,7 @@ int32_t ApplyScoreSteps(const AttentionRow& row) {
     using U = Lanes<uint32_t, kBytes>;
     int32_t* __restrict scores = row.scores.data();
     const uint32_t query_mantissa = 8 + (row.query_step & 7);
-    const int32_t base_shift =
-        2 * kStepCodeExponentBias - kScoreFractionBits - (row.query_step >> 3);
+    const int32_t base_shift = GetLogitShift(row.query_step);
     I maxima = I{} + kMaskedScore;
     for (size_t i = begin; i < end; i += kBytes / 4) {
       const I key_step = LoadWidened<I>(&row.key_steps[i]);
@@ -89,7 +88,7 @@ uint8_t FindMaxStep(std::span<const uint8_t> steps, size_t count) {
 // Replaces each logit with its exponential times the value step, relative to 2^max_value_exponent.
 WeightTotals FoldValueSteps(const AttentionRow& row, uint32_t max_logit,
                             uint32_t max_value_exponent) {
-  static constexpr int kArgumentShift = 16 - kScoreFractionBits;
+  static constexpr int kArgumentShift = 16 - kLogitFractionBits;
   WeightTotals totals;
   RunOnLanes(row.scores.size(),
              [=, &totals]<size_t kBytes>(VectorWidth<kBytes>, size_t begin, size_t end) {
@@ -103,9 +102,9 @@ WeightTotals FoldValueSteps(const AttentionRow& row, uint32_t max_logit,
                  const U distance = SelectMinimum(max_logit - LoadUnaligned<U>(logits + i),
                                                   U{} + (kExp2Cutoff >> kArgumentShift));
                  const U exponential = ComputeExp2(distance << kArgumentShift) >> 4;
-                 // The mask of the shift affects only masked positions, whose exponential is 0.
+                 // The shift of a masked position can wrap around, but its exponential is 0.
                  const U folded = (exponential * ((value_step & 7) | 8)) >>
-                                  ((max_value_exponent - (value_step >> 3)) & 31);
+                                  SelectMinimum(max_value_exponent - (value_step >> 3), U{} + 31);
                  StoreUnaligned(folded, logits + i);
                  exponential_sum.AddValues(exponential);
                  folded_sum.AddValues(folded);
@@ -130,15 +129,71 @@ int ChooseWeightShift(const WeightTotals& totals, size_t position_count) {
   return shift;
 }
 
+// The references of the whole context for logits and for value steps.
+struct ContextMaxima {
+  int32_t logit;
+  int32_t value_exponent;
+};
+
+// Raises the logit to an integer, so that the narrow blocks need only shifts.
+ContextMaxima IncludeNarrowBlocks(std::span<const NarrowBlockSummary> blocks,
+                                  ContextMaxima maxima) {
+  if (blocks.empty()) return maxima;
+  int32_t level = -(-maxima.logit >> kLogitFractionBits);
+  for (const NarrowBlockSummary& block : blocks) {
+    level = std::max(level, block.level);
+    maxima.value_exponent = std::max<int32_t>(maxima.value_exponent, block.value_exponent);
+  }
+  return {level << kLogitFractionBits, maxima.value_exponent};
+}
+
+int32_t GetLevelDistance(const NarrowBlockSummary& block, ContextMaxima maxima) {
+  return (maxima.logit >> kLogitFractionBits) - block.level;
+}
+
+// Returns the right shift from the block's relative weights, times 2^15, to the units of
+// FoldValueSteps. From 31 on, every shift gives the same result.
+int GetFoldShift(const NarrowBlockSummary& block, ContextMaxima maxima) {
+  return std::min(GetLevelDistance(block, maxima) + maxima.value_exponent - block.value_exponent,
+                  31);
+}
+
+// A block counts as kTilePositions + 1 times its largest weight, which covers the rounding to
+// bytes.
+void AddNarrowTotals(std::span<const NarrowBlockSummary> blocks, ContextMaxima maxima,
+                     WeightTotals& totals) {
+  for (const NarrowBlockSummary& block : blocks) {
+    const uint32_t largest = uint32_t{block.max_weight} << 15 >> GetFoldShift(block, maxima);
+    totals.exponential_sum +=
+        uint64_t{block.mass} << 11 >> std::min(GetLevelDistance(block, maxima), 63);
+    totals.folded_sum += (kTilePositions + 1) * uint64_t{largest};
+    totals.folded_maximum = std::max(totals.folded_maximum, largest);
+  }
+}
+
+void ChooseNarrowShifts(std::span<NarrowBlockSummary> blocks, ContextMaxima maxima,
+                        int weight_shift) {
+  for (NarrowBlockSummary& block : blocks) {
+    const int exact_shift = GetFoldShift(block, maxima) + weight_shift - 15;
+    const int right_shift = std::max(exact_shift, GetBitLength(block.max_weight >> 8));
+    block.right_shift = static_cast<uint8_t>(std::min(right_shift, 16));
+    block.left_shift = static_cast<uint8_t>(right_shift - exact_shift);
+  }
+}
+
 }  // namespace
 
 Scale ComputeAttentionWeights(const AttentionRow& row, std::span<uint16_t> weights) {
-  const int32_t max_logit = ApplyScoreSteps(row);
-  const int max_value_exponent =
-      RunVectorized([=] { return FindMaxStep(row.value_steps, row.position_count); }) >> 3;
-  const WeightTotals totals = FoldValueSteps(row, static_cast<uint32_t>(max_logit),
-                                             static_cast<uint32_t>(max_value_exponent));
-  const int shift = ChooseWeightShift(totals, row.position_count);
+  const ContextMaxima maxima = IncludeNarrowBlocks(
+      row.narrow_blocks,
+      {ApplyScoreSteps(row),
+       RunVectorized([=] { return FindMaxStep(row.value_steps, row.position_count); }) >> 3});
+  WeightTotals totals = FoldValueSteps(row, static_cast<uint32_t>(maxima.logit),
+                                       static_cast<uint32_t>(maxima.value_exponent));
+  AddNarrowTotals(row.narrow_blocks, maxima, totals);
+  const int shift =
+      ChooseWeightShift(totals, row.position_count + row.narrow_blocks.size() * kTilePositions);
+  ChooseNarrowShifts(row.narrow_blocks, maxima, shift);
   RunVectorized([=, folded = row.scores] {
     const uint32_t half = (1U << shift) >> 1;
     for (size_t i = 0; i < folded.size(); ++i) {
@@ -146,7 +201,7 @@ Scale ComputeAttentionWeights(const AttentionRow& row, std::span<uint16_t> weigh
     }
   });
   return MakeScale((uint64_t{1} << 60) / totals.exponential_sum,
-                   shift + max_value_exponent - kStepCodeExponentBias - 60);
+                   shift + maxima.value_exponent - kStepCodeExponentBias - 60);
 }
 
 int32_t FindMaximum(std::span<const int32_t> values) {

@@ -9,6 +9,7 @@
 #include "kernels/checksum.h"
 #include "kernels/fixed_point_softmax.h"
 #include "kernels/matrix_multiply.h"
+#include "kernels/narrow_attention.h"
 
 namespace codedlm::kernels {
 namespace {
@@ -152,6 +153,67 @@ void RunAttentionProducts(KernelTrial& trial) {
   }
 }
 
+struct NarrowTestBlock {
+  NarrowSteps steps;
+  std::array<int8_t, kTestHeadSize> mean_key;
+  std::array<int8_t, GetNarrowKeyTileSize(kTestHeadSize)> keys;
+  std::array<int8_t, GetNarrowValueTileSize(kTestHeadSize)> values;
+};
+
+NarrowTestBlock DrawNarrowBlock(KernelTrial& trial) {
+  NarrowTestBlock block;
+  auto digits = trial.DrawValues<int8_t>(GetTileSize(kTestHeadSize), 8);
+  NarrowKeys(digits, trial.DrawValues<uint8_t>(kTilePositions, 4).data(), block.steps);
+  PackNarrowKeyTile(digits, block.keys.data());
+  NarrowValues(digits, trial.DrawValues<uint8_t>(kTilePositions, 5).data(), block.steps);
+  PackNarrowValueTile(digits, block.values.data());
+  return block;
+}
+
+void RunNarrowing(KernelTrial& trial) {
+  const NarrowTestBlock block = DrawNarrowBlock(trial);
+  trial.AddOutput(std::vector{block});
+  trial.AddOutput(ComputeNarrowChecksum(block.keys.data(), block.values.data(), kTestHeadSize));
+  std::vector<int8_t> digits(GetTileSize(kTestHeadSize));
+  UnpackNarrowKeyTile(block.keys.data(), digits);
+  trial.AddOutput(digits);
+  UnpackNarrowValueTile(block.values.data(), digits);
+  trial.AddOutput(digits);
+}
+
+void RunNarrowAttention(KernelTrial& trial) {
+  constexpr uint8_t kQueryStep = 125;
+  const NarrowTestBlock block = DrawNarrowBlock(trial);
+  // Together these run the products for every size of a group of queries.
+  for (const size_t query_count : {1, 2, 3, 19}) {
+    std::vector<NarrowQuery> queries(query_count);
+    for (NarrowQuery& query : queries) {
+      query.Assign(trial.DrawValues<int8_t>(kTestHeadSize, 8), kQueryStep);
+    }
+    std::vector<BlockVector<int32_t>> scores(query_count);
+    trial.AddOutput(ComputeNarrowScores({block.keys.data(), kTestHeadSize, block.keys.data()},
+                                        queries, scores));
+    trial.AddOutput(scores);
+    std::vector<BlockVector<int16_t>> relative_weights(query_count);
+    std::vector<NarrowBlockSummary> summaries(query_count);
+    WeighNarrowBlock(block.steps, kTestHeadSize, queries, scores, relative_weights,
+                     summaries.data(), 1);
+    for (NarrowBlockSummary& summary : summaries) {
+      auto byte_scores = trial.DrawValues<int32_t>(kTilePositions, 16);
+      const auto steps = trial.DrawValues<uint8_t>(kTilePositions, 4);
+      std::vector<uint16_t> byte_weights(kTilePositions);
+      trial.AddOutput(ComputeAttentionWeights(
+          {byte_scores, steps, steps, kQueryStep, kTilePositions, {&summary, 1}}, byte_weights));
+    }
+    std::vector<NarrowWeights> weights(query_count);
+    RoundNarrowWeights(relative_weights, summaries.data(), 1, weights);
+    std::vector<int32_t> sums(query_count * kTestHeadSize);
+    trial.AddOutput(AccumulateNarrowValueSums(
+        {block.values.data(), kTestHeadSize, block.values.data()}, weights, sums));
+    trial.AddOutput(sums);
+  }
+}
+
 void RunMatrixProducts(KernelTrial& trial) {
   constexpr size_t kRowCount = 2 * kPanelRows + 3;
   constexpr size_t kColumnCount = 136;
@@ -182,7 +244,7 @@ struct KnownAnswer {
   uint64_t expected_checksum;  // Recorded with InstructionSet::kScalar.
 };
 
-constexpr std::array<KnownAnswer, 9> kKnownAnswers = {{
+constexpr std::array<KnownAnswer, 11> kKnownAnswers = {{
     {"rescaling", RunRescaling, 0x64926f281d3e5856},
     {"normalization", RunNormalization, 0x823393c37c8dd889},
     {"gated unit", RunGatedUnit, 0x11fc5c4e2dcd1813},
@@ -191,6 +253,8 @@ constexpr std::array<KnownAnswer, 9> kKnownAnswers = {{
     {"softmax", RunSoftmax, 0x3090b1eab5035cd1},
     {"tile access", RunTileAccess, 0x8a83ee85f0bd0dec},
     {"attention products", RunAttentionProducts, 0xf0f5329ce47e5637},
+    {"narrowing", RunNarrowing, 0xfe78a2699d21e034},
+    {"narrow attention", RunNarrowAttention, 0x7341e09cd81ff13b},
     {"matrix products", RunMatrixProducts, 0x2b56a7c592a4254f},
 }};
 

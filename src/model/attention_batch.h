@@ -8,21 +8,12 @@
 #include "base/bytes.h"
 #include "base/thread_pool.h"
 #include "kernels/fixed_point.h"
+#include "model/attention_task.h"
 #include "model/kv_block.h"
 #include "model/model_config.h"
 #include "model/model_parameters.h"
 
 namespace codedlm::model {
-
-// One chunk's rows and context, with the contracts of ForwardPass::Attend.
-struct AttentionRequest {
-  size_t first_row = 0;
-  size_t row_count = 0;
-  uint32_t first_position = 0;
-  std::span<const KvLayerView> blocks;
-  std::span<const int32_t> remote_scores;
-  std::span<uint16_t> remote_weights;
-};
 
 // The part of the graph between the QKV matrix and the attention output matrix, for the rows of one
 // ForwardPass. Methods that take one `row` may run concurrently for distinct rows.
@@ -41,6 +32,9 @@ class AttentionBatch {
   void StoreKeysAndValues(const AttentionRequest& request) const;
   // Uses the pool.
   void Attend(std::span<const AttentionRequest> requests);
+  // Both steps for one KV head, on the calling thread. May run concurrently for distinct KV heads,
+  // and for requests of distinct sequences.
+  void AttendKvHead(const AttentionRequest& request, size_t kv_head);
   void AddValueSums(size_t first_row, std::span<const int32_t> sums);
   // Writes the wide output of all heads.
   void ComputeOutput(size_t row, std::span<int64_t> output) const;
@@ -56,30 +50,11 @@ class AttentionBatch {
   }
 
  private:
-  // Consecutive rows of one request, for the query heads of one KV head.
-  struct Task {
-    const AttentionRequest* request;
-    size_t kv_head;
-    size_t row_offset;  // Within the request.
-    size_t row_count;
-  };
-
-  // A task's context lists the remote blocks first; the softmax does not depend on the order.
-  struct Scratch {
-    std::vector<const int8_t*> key_tiles;
-    std::vector<const int8_t*> value_tiles;
-    std::vector<uint64_t> tile_checksums;  // [full resident block], or empty without checks.
-    Bytes key_steps;                       // [position]
-    Bytes value_steps;
-    Buffer<int8_t> queries;    // [query][head_size]
-    Buffer<int32_t> scores;    // [query][position]
-    Buffer<uint16_t> weights;  // [query][position]
-    Buffer<int32_t> sums;      // [query][head_size]
-  };
-
+  void StoreKvHead(const AttentionRequest& request, size_t kv_head) const;
   void CheckRequest(const AttentionRequest& request) const;
-  void GatherContext(const Task& task, Scratch& scratch) const;
-  void RunTask(const Task& task, Scratch& scratch);
+  // Calls visit(task) for the tasks that partition the request's rows.
+  void ForEachTask(const AttentionRequest& request, size_t kv_head, const auto& visit) const;
+  void RunTask(const AttentionTask& task);
 
   const ModelConfig& config_;
   const ModelParameters& parameters_;
@@ -93,7 +68,7 @@ class AttentionBatch {
   Bytes cache_steps_;                       // [row][KV head][key, value]
   Buffer<int32_t> value_sums_;              // [row][head][head_size]
   std::vector<kernels::Scale> sum_scales_;  // [row][head]
-  std::vector<Task> tasks_;
+  std::vector<AttentionTask> tasks_;
 };
 
 }  // namespace codedlm::model

@@ -340,6 +340,15 @@ void ForwardPass::Attend(size_t chunk_index, KvSequenceView blocks,
   graph_->attention_.Attend({&request, 1});
 }
 
+void ForwardPass::AttendKvHead(size_t chunk_index, size_t kv_head, KvSequenceView blocks,
+                               std::span<const int32_t> remote_scores,
+                               std::span<uint16_t> remote_weights) {
+  AttentionRequest request = graph_->MakeAttentionRequest(chunk_index, blocks);
+  request.remote_scores = remote_scores;
+  request.remote_weights = remote_weights;
+  graph_->attention_.AttendKvHead(request, kv_head);
+}
+
 void ForwardPass::AddRemoteValueSums(size_t chunk_index, std::span<const int32_t> sums) {
   const AttentionRequest request = graph_->MakeAttentionRequest(chunk_index, {});
   CODEDLM_CHECK(sums.size() == request.row_count * graph_->config_.GetQuerySize());

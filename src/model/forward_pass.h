@@ -25,8 +25,10 @@ struct Chunk {
 };
 
 // One layer of a chunk's sequence: a view for each block from position 0 through the block of the
-// chunk's last token. The blocks that hold the chunk's own positions are resident. The others may
-// be remote (null `values`), and "remote block r" is the r-th such view.
+// chunk's last token. The blocks that hold the chunk's own positions are resident and have 8 bits.
+// One whose sealed form is narrow needs `narrowed` if the chunk continues after it. The other
+// blocks are in their sealed form. They may be remote (null `values`), and "remote block r" is the
+// r-th such view.
 using KvSequenceView = std::span<const KvLayerView>;
 
 // The transformer graph of docs/reference/arithmetic.md for a batch of chunks, as a state machine
@@ -93,6 +95,11 @@ class ForwardPass {
   // row and head, the weights of all blocks sum to at most 2^23.
   void Attend(size_t chunk_index, KvSequenceView blocks,
               std::span<const int32_t> remote_scores = {}, std::span<uint16_t> remote_weights = {});
+  // StoreKeysAndValues and Attend for one KV head, on the calling thread, with the arguments of the
+  // whole chunk. Calls for distinct chunks or KV heads may run concurrently.
+  void AttendKvHead(size_t chunk_index, size_t kv_head, KvSequenceView blocks,
+                    std::span<const int32_t> remote_scores = {},
+                    std::span<uint16_t> remote_weights = {});
   // `sums` is [row][head][head_size]: V^T p over the remote blocks. May be called once for each
   // part of a partition of them.
   void AddRemoteValueSums(size_t chunk_index, std::span<const int32_t> sums);

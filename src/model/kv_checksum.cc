@@ -26,7 +26,7 @@ uint64_t WeighScale(uint8_t scale, size_t index) {
 }
 
 uint64_t ComputeScaleChecksum(const KvLayerView& block, size_t kv_head, size_t position_count) {
-  const uint8_t* scales = block.scales + KvLayout::GetKeyScaleOffset(kv_head);
+  const uint8_t* scales = block.scales + kv_head * 2 * kBlockPositions;
   std::array<uint8_t, 2 * kBlockPositions> stored_scales{};
   if (position_count < kBlockPositions) {
     std::copy_n(scales, position_count, stored_scales.data());
@@ -39,30 +39,24 @@ uint64_t ComputeScaleChecksum(const KvLayerView& block, size_t kv_head, size_t p
 
 uint64_t ComputeTileChecksum(const KvLayout& layout, const KvLayerView& block, size_t kv_head,
                              size_t position_count) {
-  return kernels::ComputeKeyTileChecksum(block.values + layout.GetKeyTileOffset(kv_head),
-                                         layout.GetHeadSize(), position_count) +
-         kernels::ComputeValueTileChecksum(block.values + layout.GetValueTileOffset(kv_head),
-                                           layout.GetHeadSize(), position_count);
+  const int8_t* keys = block.values + layout.GetKeyTileOffset(kv_head);
+  const int8_t* values = block.values + layout.GetValueTileOffset(kv_head);
+  if (layout.IsNarrow()) return kernels::ComputeNarrowChecksum(keys, values, layout.GetHeadSize());
+  return kernels::ComputeKeyTileChecksum(keys, layout.GetHeadSize(), position_count) +
+         kernels::ComputeValueTileChecksum(values, layout.GetHeadSize(), position_count);
+}
+
+uint64_t ComputeNarrowScaleChecksum(const KvLayout& layout, const KvLayerView& block,
+                                    size_t kv_head) {
+  return kStoredPositionTerm +
+         kernels::internal::SumWeightedWords(block.scales + layout.GetKeyScaleOffset(kv_head),
+                                             kernels::internal::GetChecksumWeights(),
+                                             layout.GetHeadScaleSize() / sizeof(uint32_t));
 }
 
 uint64_t SumFirstChecksums(const KvLayerView& block, size_t kv_head, size_t position_count) {
   const uint64_t* checksums = block.position_checksums + kv_head * kBlockPositions;
   return std::accumulate(checksums, checksums + position_count, uint64_t{0});
-}
-
-// `tile_checksum`, unless it is null, is the result of ComputeTileChecksum.
-bool IsHeadIntact(const KvLayout& layout, const KvLayerView& block, size_t kv_head,
-                  size_t position_count, const uint64_t* tile_checksum = nullptr) {
-  const uint64_t scales = ComputeScaleChecksum(block, kv_head, position_count);
-  if (block.values == nullptr) return scales == block.head_checksums[kv_head].scales;
-  const uint64_t tiles = tile_checksum != nullptr
-                             ? *tile_checksum
-                             : ComputeTileChecksum(layout, block, kv_head, position_count);
-  if (block.head_checksums == nullptr) {
-    return scales + tiles == SumFirstChecksums(block, kv_head, position_count);
-  }
-  const KvHeadChecksums& expected = block.head_checksums[kv_head];
-  return scales == expected.scales && tiles == expected.tiles;
 }
 
 }  // namespace
@@ -77,6 +71,27 @@ uint64_t ComputePositionChecksum(std::span<const int8_t> key, std::span<const in
 KvHeadChecksums SumPositionChecksums(const KvLayerView& block, size_t kv_head) {
   const uint64_t scales = ComputeScaleChecksum(block, kv_head, kBlockPositions);
   return {.tiles = SumFirstChecksums(block, kv_head, kBlockPositions) - scales, .scales = scales};
+}
+
+KvHeadChecksums ComputeNarrowChecksums(const KvLayout& layout, const KvLayerView& block,
+                                       size_t kv_head) {
+  return {.tiles = ComputeTileChecksum(layout, block, kv_head, kBlockPositions),
+          .scales = ComputeNarrowScaleChecksum(layout, block, kv_head)};
+}
+
+bool IsHeadIntact(const KvLayout& layout, const KvLayerView& block, size_t kv_head,
+                  size_t position_count, const uint64_t* tile_checksum) {
+  const uint64_t scales = layout.IsNarrow() ? ComputeNarrowScaleChecksum(layout, block, kv_head)
+                                            : ComputeScaleChecksum(block, kv_head, position_count);
+  if (block.values == nullptr) return scales == block.head_checksums[kv_head].scales;
+  const uint64_t tiles = tile_checksum != nullptr
+                             ? *tile_checksum
+                             : ComputeTileChecksum(layout, block, kv_head, position_count);
+  if (block.head_checksums == nullptr) {
+    return scales + tiles == SumFirstChecksums(block, kv_head, position_count);
+  }
+  const KvHeadChecksums& expected = block.head_checksums[kv_head];
+  return scales == expected.scales && tiles == expected.tiles;
 }
 
 bool IsLayerIntact(const KvLayout& layout, const KvLayerView& block, size_t position_count) {

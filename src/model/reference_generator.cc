@@ -10,6 +10,7 @@
 #include "kernels/matrix_multiply.h"
 #include "model/forward_pass.h"
 #include "model/model_text.h"
+#include "model/sequence_cache.h"
 
 namespace codedlm::model {
 namespace {
@@ -19,13 +20,7 @@ constexpr size_t kMaxRunningJobs = 128;
 // Bounds the logits of one step, which take 4 bytes per row and vocabulary entry.
 constexpr size_t kMaxRowsWithAllLogits = 128;
 
-struct Block {
-  explicit Block(const KvLayout& layout)
-      : values(layout.GetBlockValueSize()), scales(layout.GetBlockScaleSize()) {}
-
-  Buffer<int8_t> values;
-  Bytes scales;
-};
+using Block = SequenceCache::Block;
 
 // The most recently used full blocks, by the digest of their token prefix.
 class PrefixCache {
@@ -58,6 +53,8 @@ class PrefixCache {
 };
 
 struct Sequence {
+  explicit Sequence(const KvLayout& layout) : cache(layout) {}
+
   std::span<const TokenId> GetAnswer() const {
     return std::span(tokens).subspan(job.prompt.size());
   }
@@ -70,10 +67,8 @@ struct Sequence {
   ReferenceJob job;
   std::optional<sampling::TokenSampler> sampler;
   std::vector<TokenId> tokens;  // The prompt, then the answer so far.
-  size_t computed_count = 0;    // Positions whose keys and values are stored.
-  std::vector<std::shared_ptr<Block>> blocks;
+  SequenceCache cache;
   Digest prefix_name{};  // Of the last full block.
-  std::vector<KvLayerView> layer_views;
   bool is_finished = false;
 };
 
@@ -125,7 +120,7 @@ class ReferenceGenerator::Scheduler {
     while (!waiting_.empty() && running_.size() < kMaxRunningJobs) {
       reserved_count += CountReservedBlocks(waiting_.front());
       if (!running_.empty() && reserved_count > block_capacity_ - block_capacity_ / 4) return;
-      Sequence& sequence = running_.emplace_back();
+      Sequence& sequence = running_.emplace_back(layout_);
       sequence.job = std::move(waiting_.front());
       sequence.tokens = sequence.job.prompt;
       sequence.sampler.emplace(codec_, sequence.job.parameters, sequence.tokens.size());
@@ -135,14 +130,14 @@ class ReferenceGenerator::Scheduler {
 
   // The last token is never taken from the cache, because its logits are needed.
   void ReuseCachedBlocks(Sequence& sequence) {
-    while (sequence.computed_count % kBlockPositions == 0 &&
-           sequence.computed_count + kBlockPositions < sequence.tokens.size()) {
-      const Digest name = sequence.ComputeBlockName(sequence.blocks.size());
+    for (size_t begin = sequence.cache.GetPositionCount();
+         begin % kBlockPositions == 0 && begin + kBlockPositions < sequence.tokens.size();
+         begin += kBlockPositions) {
+      const Digest name = sequence.ComputeBlockName(begin / kBlockPositions);
       std::shared_ptr<Block> block = prefix_cache_.FindBlock(name);
       if (block == nullptr) return;
-      sequence.blocks.push_back(std::move(block));
+      sequence.cache.AppendSealedBlock(std::move(block));
       sequence.prefix_name = name;
-      sequence.computed_count += kBlockPositions;
     }
   }
 
@@ -159,12 +154,10 @@ class ReferenceGenerator::Scheduler {
       } else {
         ReuseCachedBlocks(sequence);
       }
-      const size_t begin = sequence.computed_count;
+      const size_t begin = sequence.cache.GetPositionCount();
       const size_t end = std::min(sequence.tokens.size(), begin + free_row_count);
       free_row_count -= end - begin;
-      while (sequence.blocks.size() * kBlockPositions < end) {
-        sequence.blocks.push_back(std::make_shared<Block>(layout_));
-      }
+      sequence.cache.StartChunk(end - begin);
       chunks_.push_back({.tokens = std::span(sequence.tokens).subspan(begin, end - begin),
                          .first_position = static_cast<uint32_t>(begin),
                          .needs_logits = end == sequence.tokens.size(),
@@ -207,12 +200,7 @@ class ReferenceGenerator::Scheduler {
   void RunAttentionStage() {
     std::vector<KvSequenceView> views;
     for (Sequence* sequence : scheduled_) {
-      sequence->layer_views.clear();
-      for (const std::shared_ptr<Block>& block : sequence->blocks) {
-        sequence->layer_views.push_back(
-            layout_.GetLayerView(block->values.data(), block->scales.data(), pass_.GetLayer()));
-      }
-      views.emplace_back(sequence->layer_views);
+      views.push_back(sequence->cache.ViewLayer(pass_.GetLayer()));
     }
     pass_.AttendResident(views);
     pass_.CompleteAttention();
@@ -223,11 +211,11 @@ class ReferenceGenerator::Scheduler {
     Sequence& sequence = *scheduled_[chunk_index];
     const ReferenceJob& job = sequence.job;
     const size_t vocabulary_size = model_.GetConfig().vocabulary_size;
-    sequence.computed_count += chunk.tokens.size();
+    sequence.cache.FinishChunk();
     for (size_t block = chunk.first_position / kBlockPositions;
-         block < sequence.computed_count / kBlockPositions; ++block) {
+         block < sequence.cache.GetPositionCount() / kBlockPositions; ++block) {
       sequence.prefix_name = sequence.ComputeBlockName(block);
-      prefix_cache_.AddBlock(sequence.prefix_name, sequence.blocks[block]);
+      prefix_cache_.AddBlock(sequence.prefix_name, sequence.cache.GetSealedBlock(block));
     }
     if (job.on_logits) {
       for (uint32_t row = 0; row < chunk.tokens.size(); ++row) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "model/default_precision.h"
 #include "model/model_fixture.h"
 
 namespace codedlm::model {
@@ -9,19 +10,29 @@ namespace {
 
 using Tokens = std::vector<TokenId>;
 
-class ReferenceGeneratorTest : public ModelFixture {
+// The parameter is has_narrow_cache.
+class ReferenceGeneratorTest : public ModelFixture, public testing::WithParamInterface<bool> {
  protected:
+  static ModelConfig MakeConfig() {
+    ModelConfig config = kIrregularConfig;
+    SetArithmeticVersion(GetParam() ? 2 : 1, config);
+    config.has_narrow_cache = GetParam();
+    return config;
+  }
+
   // Uses a new generator without a prefix cache.
   Tokens GenerateAlone(const Tokens& prompt, uint32_t token_count, uint64_t seed) {
     return ReferenceGenerator::Create(model_, GetPool(), 0)
         ->GenerateTokens(prompt, token_count, {.seed = seed});
   }
 
-  const Model model_ = CreateModel(kIrregularConfig);
+  const Model model_ = CreateModel(MakeConfig());
   ReferenceGenerator generator_ = *ReferenceGenerator::Create(model_, GetPool());
 };
 
-TEST_F(ReferenceGeneratorTest, BatchingAndPrefixReuseDoNotChangeAnswers) {
+INSTANTIATE_TEST_SUITE_P(, ReferenceGeneratorTest, testing::Bool());
+
+TEST_P(ReferenceGeneratorTest, BatchingAndPrefixReuseDoNotChangeAnswers) {
   const Tokens prefix = DrawTokens(260);
   std::vector<Tokens> prompts;
   std::vector<Tokens> expected;
@@ -44,25 +55,25 @@ TEST_F(ReferenceGeneratorTest, BatchingAndPrefixReuseDoNotChangeAnswers) {
   }
 }
 
-TEST_F(ReferenceGeneratorTest, EqualBlocksAfterDifferentPrefixesAreNotShared) {
+TEST_P(ReferenceGeneratorTest, EqualBlocksAfterDifferentPrefixesAreNotShared) {
   Tokens prompt = DrawTokens(140);
   generator_.GenerateTokens(prompt, 1, {});
   prompt[0] += 1;
   EXPECT_EQ(generator_.GenerateTokens(prompt, 20, {}), GenerateAlone(prompt, 20, 0));
 }
 
-TEST_F(ReferenceGeneratorTest, PromptExtendedByItsAnswerContinuesIdentically) {
+TEST_P(ReferenceGeneratorTest, PromptExtendedByItsAnswerContinuesIdentically) {
   Tokens prompt = DrawTokens(50);
   const Tokens answer = generator_.GenerateTokens(prompt, 40, {.seed = 7});
   prompt.insert(prompt.end(), answer.begin(), answer.begin() + 25);
   EXPECT_EQ(GenerateAlone(prompt, 15, 7), Tokens(answer.begin() + 25, answer.end()));
 }
 
-TEST_F(ReferenceGeneratorTest, FillsTheWholeContext) {
+TEST_P(ReferenceGeneratorTest, FillsTheWholeContext) {
   EXPECT_EQ(generator_.GenerateTokens(DrawTokens(510), 2, {}).size(), 2);
 }
 
-TEST_F(ReferenceGeneratorTest, ReportsLogitsForEveryPositionAndStopsEarly) {
+TEST_P(ReferenceGeneratorTest, ReportsLogitsForEveryPositionAndStopsEarly) {
   const Tokens prompt = DrawTokens(150);
   const Tokens expected = generator_.GenerateTokens(prompt, 3, {.temperature = 0});
   uint32_t logit_row_count = 0;

@@ -1,0 +1,213 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+
+#include "kernels/simd.h"
+
+#if defined(__x86_64__)
+#include <immintrin.h>
+#elif defined(__aarch64__)
+#include <arm_neon.h>
+#endif
+
+// Operations on 16-bit lanes that the compiler's vector types lack, for loops that
+// RunWithVectorWidth runs. Internal to this module.
+
+namespace codedlm::kernels {
+
+template <size_t kBytes>
+using Shorts = Vector<int16_t, kBytes>;
+template <size_t kBytes>
+using Ints = Vector<int32_t, kBytes>;
+
+namespace internal {
+
+// Each function changes its last argument. Vectors are passed by reference, because a caller that
+// is not inlined has another instruction set and would pass values in other registers.
+
+#if defined(__x86_64__)
+
+inline void MultiplyFractions(const __m128i& factors, __m128i& values) {
+  const __m128i low = _mm_srli_epi16(_mm_mullo_epi16(values, factors), 14);
+  values = _mm_add_epi16(_mm_slli_epi16(_mm_mulhi_epi16(values, factors), 1),
+                         _mm_avg_epu16(low, _mm_setzero_si128()));
+}
+[[CODEDLM_TARGET_AVX2]] inline void MultiplyFractions(const __m256i& factors, __m256i& values) {
+  values = _mm256_mulhrs_epi16(values, factors);
+}
+[[CODEDLM_TARGET_AVX512]] inline void MultiplyFractions(const __m512i& factors, __m512i& values) {
+  values = _mm512_mulhrs_epi16(values, factors);
+}
+
+inline void AddPairProducts(const __m128i& left, const __m128i& right, __m128i& sums) {
+  sums = _mm_add_epi32(sums, _mm_madd_epi16(left, right));
+}
+[[CODEDLM_TARGET_AVX2]] inline void AddPairProducts(const __m256i& left, const __m256i& right,
+                                                    __m256i& sums) {
+  sums = _mm256_add_epi32(sums, _mm256_madd_epi16(left, right));
+}
+[[CODEDLM_TARGET_AVX512]] inline void AddPairProducts(const __m512i& left, const __m512i& right,
+                                                      __m512i& sums) {
+  sums = _mm512_add_epi32(sums, _mm512_madd_epi16(left, right));
+}
+
+// These two interleave the 128-bit parts of their operands.
+inline void PackToShorts(const __m128i& second, __m128i& first) {
+  first = _mm_packs_epi32(first, second);
+}
+[[CODEDLM_TARGET_AVX2]] inline void PackToShorts(const __m256i& second, __m256i& first) {
+  first = _mm256_packs_epi32(first, second);
+}
+[[CODEDLM_TARGET_AVX512]] inline void PackToShorts(const __m512i& second, __m512i& first) {
+  first = _mm512_packs_epi32(first, second);
+}
+
+inline void PackToBytes(const __m128i& second, __m128i& first) {
+  first = _mm_packus_epi16(first, second);
+}
+[[CODEDLM_TARGET_AVX2]] inline void PackToBytes(const __m256i& second, __m256i& first) {
+  first = _mm256_packus_epi16(first, second);
+}
+[[CODEDLM_TARGET_AVX512]] inline void PackToBytes(const __m512i& second, __m512i& first) {
+  first = _mm512_packus_epi16(first, second);
+}
+
+inline void WidenBytes(const void* source, __m128i& result) {
+  result = _mm_unpacklo_epi8(_mm_loadu_si64(source), _mm_setzero_si128());
+}
+[[CODEDLM_TARGET_AVX2]] inline void WidenBytes(const void* source, __m256i& result) {
+  result = _mm256_cvtepu8_epi16(LoadUnaligned<__m128i>(source));
+}
+[[CODEDLM_TARGET_AVX512]] inline void WidenBytes(const void* source, __m512i& result) {
+  result = _mm512_cvtepu8_epi16(*static_cast<const __m256i_u*>(source));
+}
+
+// AVX2 has no variable shift of 16-bit lanes, so this looks up both bytes of 2^(15 - count).
+[[CODEDLM_TARGET_AVX2]] inline void ShiftRightByLanes(const __m256i& counts, __m256i& values) {
+  constexpr long long kPowers = 0x0102040810204080;
+  const __m256i indexes = _mm256_add_epi16(_mm256_mullo_epi16(counts, _mm256_set1_epi16(0x0101)),
+                                           _mm256_set1_epi16(0x0800));
+  values = _mm256_mulhi_epu16(_mm256_add_epi16(values, values),
+                              _mm256_shuffle_epi8(__m256i{0, kPowers, 0, kPowers}, indexes));
+}
+
+template <typename V>
+auto ToRegister(V vector) {
+  return std::bit_cast<Vector<long long, sizeof(V)>>(vector);
+}
+
+// Restores the order of lanes after PackToShorts or PackToBytes.
+template <typename Register>
+Register OrderPackedLanes(Register packed) {
+  constexpr size_t kHalf = sizeof(Register) / 16;
+  return SelectLanes<[](size_t i) { return i % kHalf * 2 + i / kHalf; }>(packed, packed);
+}
+
+#endif
+
+}  // namespace internal
+
+// Returns (left * right + 2^14) >> 15. No lane of `right` is -2^15.
+template <typename S>
+S MultiplyFractions(S left, S right) {
+#if defined(__x86_64__)
+  auto values = internal::ToRegister(left);
+  internal::MultiplyFractions(internal::ToRegister(right), values);
+  return std::bit_cast<S>(values);
+#else
+  return vqrdmulhq_s16(left, right);
+#endif
+}
+
+// Adds two of the products left[i] * right[i] to each lane of `sums`, modulo 2^32. Which two
+// depends on the instruction set.
+template <typename S>
+Ints<sizeof(S)> AddPairProducts(S left, S right, Ints<sizeof(S)> sums) {
+#if defined(__x86_64__)
+  auto result = internal::ToRegister(sums);
+  internal::AddPairProducts(internal::ToRegister(left), internal::ToRegister(right), result);
+  return std::bit_cast<Ints<sizeof(S)>>(result);
+#else
+  return vmlal_high_s16(vmlal_s16(sums, vget_low_s16(left), vget_low_s16(right)), left, right);
+#endif
+}
+
+// Returns the lanes of `first` and then of `second`, saturated to int16.
+template <typename I>
+Shorts<sizeof(I)> PackToShorts(I first, I second) {
+#if defined(__x86_64__)
+  auto packed = internal::ToRegister(first);
+  internal::PackToShorts(internal::ToRegister(second), packed);
+  return std::bit_cast<Shorts<sizeof(I)>>(internal::OrderPackedLanes(packed));
+#else
+  return vqmovn_high_s32(vqmovn_s32(first), second);
+#endif
+}
+
+// Returns the lanes of `first` and then of `second`, saturated to uint8.
+template <typename S>
+Vector<uint8_t, sizeof(S)> PackToBytes(S first, S second) {
+#if defined(__x86_64__)
+  auto packed = internal::ToRegister(first);
+  internal::PackToBytes(internal::ToRegister(second), packed);
+  return std::bit_cast<Vector<uint8_t, sizeof(S)>>(internal::OrderPackedLanes(packed));
+#else
+  return vqmovun_high_s16(vqmovun_s16(first), second);
+#endif
+}
+
+// Loads one uint8 value into each lane.
+template <size_t kBytes>
+Shorts<kBytes> LoadBytesAsShorts(const void* source) {
+#if defined(__x86_64__)
+  Vector<long long, kBytes> result;
+  internal::WidenBytes(source, result);
+  return std::bit_cast<Shorts<kBytes>>(result);
+#else
+  return vreinterpretq_s16_u16(vmovl_u8(vld1_u8(static_cast<const uint8_t*>(source))));
+#endif
+}
+
+// Returns values >> counts, for values of at least 0 and counts in [0, 15].
+template <typename S>
+S ShiftRightByLanes(S values, S counts) {
+#if defined(__x86_64__)
+  if constexpr (sizeof(S) == 32) {
+    auto result = internal::ToRegister(values);
+    internal::ShiftRightByLanes(internal::ToRegister(counts), result);
+    return std::bit_cast<S>(result);
+  }
+#endif
+  return values >> counts;
+}
+
+// Returns the result of an associative `combine`, which takes vectors, over all lanes.
+template <size_t kCount = 0, typename V>
+auto ReduceLanes(V lanes, const auto& combine) {
+  using T = std::remove_cvref_t<decltype(lanes[0])>;
+  constexpr size_t kHalf = (kCount == 0 ? sizeof(V) / sizeof(T) : kCount) / 2;
+  if constexpr (kHalf == 0) {
+    return T{lanes[0]};
+  } else if constexpr (sizeof(V) > 16) {
+    const auto halves = std::bit_cast<std::array<Vector<T, sizeof(V) / 2>, 2>>(lanes);
+    return ReduceLanes(combine(halves[0], halves[1]), combine);
+  } else {
+    const V others = SelectLanes<[](size_t i) { return i ^ kHalf; }>(lanes, lanes);
+    return ReduceLanes<kHalf>(combine(lanes, others), combine);
+  }
+}
+
+template <typename V>
+auto SumLanes(V lanes) {
+  return ReduceLanes(lanes, [](auto left, auto right) { return left + right; });
+}
+
+template <typename V>
+auto FindMaxLane(V lanes) {
+  return ReduceLanes(lanes, [](auto left, auto right) { return left > right ? left : right; });
+}
+
+}  // namespace codedlm::kernels

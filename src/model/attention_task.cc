@@ -1,0 +1,324 @@
+#include "model/attention_task.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+#include "kernels/attention.h"
+#include "kernels/fixed_point_softmax.h"
+#include "kernels/narrow_attention.h"
+#include "model/kv_checksum.h"
+
+namespace codedlm::model {
+namespace {
+
+// The blocks of a context that have one form.
+struct BlockList {
+  void Clear() {
+    views.clear();
+    key_tiles.clear();
+    value_tiles.clear();
+  }
+  void AddBlock(const KvLayout& layout, const KvLayerView& view, size_t kv_head) {
+    views.push_back(view);
+    if (view.values == nullptr) return;
+    key_tiles.push_back(view.values + layout.GetKeyTileOffset(kv_head));
+    value_tiles.push_back(view.values + layout.GetValueTileOffset(kv_head));
+  }
+  size_t CountRemotePositions() const {
+    return (views.size() - key_tiles.size()) * kBlockPositions;
+  }
+
+  std::vector<KvLayerView> views;
+  std::vector<const int8_t*> key_tiles;  // [resident block]
+  std::vector<const int8_t*> value_tiles;
+  std::vector<uint64_t> tile_checksums;  // [full resident block], or empty without checks.
+};
+
+// Memory that one thread reuses for all its tasks.
+struct AttentionScratch {
+  // The arrays by position list the remote blocks first. The softmax does not depend on the order.
+  BlockList byte_blocks;  // Those of 8 bits.
+  Bytes key_steps;        // [position]
+  Bytes value_steps;
+  Buffer<int8_t> queries;    // [query][head_size]
+  Buffer<int32_t> scores;    // [query][position]
+  Buffer<uint16_t> weights;  // [query][position]
+  Buffer<int32_t> sums;      // [query][head_size]
+
+  BlockList narrow_blocks;
+  Buffer<kernels::NarrowQuery> narrow_queries;             // [query]
+  Buffer<kernels::BlockVector<int32_t>> block_scores;      // [query]
+  Buffer<kernels::BlockVector<int16_t>> relative_weights;  // [narrow block][query]
+  Buffer<kernels::NarrowBlockSummary> summaries;           // [query][narrow block]
+  Buffer<kernels::NarrowWeights> block_weights;            // [query]
+  std::vector<uint32_t> narrow_weight_sums;                // [query]
+};
+
+// Returns the narrow form of a block that the request's own rows have filled.
+KvLayerView ViewNarrowedLayer(const KvLayerView& block) {
+  const NarrowedLayer& layer = block.narrowed;
+  CODEDLM_CHECK(layer.values != nullptr);
+  return {.values = layer.values,
+          .scales = layer.scales,
+          .head_checksums = layer.head_checksums,
+          .is_damaged = layer.head_checksums != nullptr ? block.is_damaged : nullptr};
+}
+
+// One task. It reads the 8-bit keys, the narrow keys, the 8-bit values and the narrow values, and
+// each tile's product prefetches the next tile.
+class HeadAttention {
+ public:
+  HeadAttention(const ModelConfig& config, const AttentionTask& task, const AttentionHeads& heads,
+                AttentionScratch& scratch)
+      : config_(config),
+        task_(task),
+        request_(*task.request),
+        heads_(heads),
+        scratch_(scratch),
+        byte_layout_(config),
+        narrow_layout_(byte_layout_.GetSealedLayout(1)),
+        head_size_(config.head_size),
+        group_size_(config.GetHeadsPerKvHead()),
+        query_count_(task.row_count * group_size_) {}
+
+  void Run() {
+    ListBlocks();
+    GatherSteps();
+    ComputeByteScores();
+    WeighNarrowBlocks();
+    for (size_t query = 0; query < query_count_; ++query) ComputeWeights(query);
+    SumByteValues();
+    SumNarrowValues();
+    VerifyContext(byte_layout_, scratch_.byte_blocks.views, task_.kv_head,
+                  CountBytePositions(task_.row_count - 1), scratch_.byte_blocks.tile_checksums);
+    VerifyContext(narrow_layout_, scratch_.narrow_blocks.views, task_.kv_head,
+                  GetNarrowCount() * kBlockPositions, scratch_.narrow_blocks.tile_checksums);
+    for (size_t query = 0; query < query_count_; ++query) WriteValueSums(query);
+  }
+
+ private:
+  // Returns a query's index among the request's [row][head].
+  size_t GetHeadIndex(size_t query) const {
+    return (task_.row_offset + query / group_size_) * config_.head_count +
+           task_.kv_head * group_size_ + query % group_size_;
+  }
+  size_t GetNarrowCount() const { return scratch_.narrow_blocks.views.size(); }
+  // Returns how many 8-bit positions the task's `row` attends to.
+  size_t CountBytePositions(size_t row) const {
+    return request_.first_position + task_.row_offset + row + 1 -
+           GetNarrowCount() * kBlockPositions;
+  }
+  // Returns the index of a query's first remote score or weight. Those of 8-bit blocks come first.
+  size_t GetRemoteOffset(size_t query) const {
+    return GetHeadIndex(query) * (scratch_.byte_blocks.CountRemotePositions() +
+                                  scratch_.narrow_blocks.CountRemotePositions());
+  }
+
+  // The next task is usually that of the next KV head.
+  const int8_t* GetNextTaskTile() const {
+    if (task_.kv_head + 1 == config_.kv_head_count) return scratch_.byte_blocks.key_tiles[0];
+    return scratch_.byte_blocks.value_tiles[0] + kernels::GetTileSize(head_size_);
+  }
+
+  void ListBlocks() {
+    const size_t own_index = (request_.first_position + task_.row_offset) / kBlockPositions;
+    scratch_.byte_blocks.Clear();
+    scratch_.narrow_blocks.Clear();
+    for (size_t index = 0; index <= own_index; ++index) {
+      const KvLayerView& block = request_.blocks[index];
+      if (index == own_index || !byte_layout_.GetSealedLayout(index).IsNarrow()) {
+        scratch_.byte_blocks.AddBlock(byte_layout_, block, task_.kv_head);
+      } else if (index < request_.first_position / kBlockPositions) {
+        scratch_.narrow_blocks.AddBlock(narrow_layout_, block, task_.kv_head);
+      } else {
+        scratch_.narrow_blocks.AddBlock(narrow_layout_, ViewNarrowedLayer(block), task_.kv_head);
+      }
+    }
+    BlockList& blocks = scratch_.byte_blocks;
+    const bool has_checks = std::ranges::any_of(blocks.views, &KvLayerView::is_damaged);
+    const size_t open_count =
+        CountBytePositions(task_.row_count - 1) % kBlockPositions == 0 ? 0 : 1;
+    blocks.tile_checksums.assign(has_checks ? blocks.key_tiles.size() - open_count : 0, 0);
+    scratch_.narrow_blocks.tile_checksums.resize(scratch_.narrow_blocks.key_tiles.size());
+  }
+
+  void GatherSteps() {
+    const std::span blocks(scratch_.byte_blocks.views);
+    scratch_.key_steps.resize(blocks.size() * kBlockPositions);
+    scratch_.value_steps.resize(blocks.size() * kBlockPositions);
+    size_t offset = 0;
+    for (const bool is_resident : {false, true}) {
+      for (const KvLayerView& block : blocks) {
+        if ((block.values != nullptr) != is_resident) continue;
+        std::copy_n(block.scales + byte_layout_.GetKeyScaleOffset(task_.kv_head), kBlockPositions,
+                    &scratch_.key_steps[offset]);
+        std::copy_n(block.scales + byte_layout_.GetValueScaleOffset(task_.kv_head), kBlockPositions,
+                    &scratch_.value_steps[offset]);
+        offset += kBlockPositions;
+        if (task_.kv_head + 1 == config_.kv_head_count) continue;
+        __builtin_prefetch(block.scales + byte_layout_.GetKeyScaleOffset(task_.kv_head + 1));
+        __builtin_prefetch(block.scales + byte_layout_.GetValueScaleOffset(task_.kv_head + 1));
+      }
+    }
+  }
+
+  void ComputeByteScores() {
+    BlockList& blocks = scratch_.byte_blocks;
+    const size_t stride = scratch_.key_steps.size();
+    scratch_.queries.resize(query_count_ * head_size_);
+    scratch_.scores.resize(query_count_ * stride);
+    scratch_.weights.resize(query_count_ * stride);
+    for (size_t query = 0; query < query_count_; ++query) {
+      std::copy_n(&heads_.queries[GetHeadIndex(query) * head_size_], head_size_,
+                  &scratch_.queries[query * head_size_]);
+    }
+    const std::span narrow_tiles(scratch_.narrow_blocks.key_tiles);
+    kernels::ComputeAttentionScores(
+        blocks.key_tiles, head_size_, scratch_.queries,
+        std::span(scratch_.scores).subspan(blocks.CountRemotePositions()), stride,
+        {blocks.tile_checksums, narrow_tiles.empty() ? blocks.value_tiles[0] : narrow_tiles[0]});
+  }
+
+  void WeighNarrowBlocks() {
+    BlockList& blocks = scratch_.narrow_blocks;
+    scratch_.summaries.resize(query_count_ * blocks.views.size());
+    if (blocks.views.empty()) return;
+    scratch_.block_scores.resize(query_count_);
+    scratch_.relative_weights.resize(blocks.views.size() * query_count_);
+    scratch_.narrow_queries.resize(query_count_);
+    for (size_t query = 0; query < query_count_; ++query) {
+      scratch_.narrow_queries[query].Assign({&scratch_.queries[query * head_size_], head_size_},
+                                            heads_.query_steps[GetHeadIndex(query)]);
+    }
+    size_t tile = 0;
+    size_t remote_offset = scratch_.byte_blocks.CountRemotePositions();
+    for (size_t block = 0; block < blocks.views.size(); ++block) {
+      const kernels::NarrowSteps& steps =
+          narrow_layout_.GetNarrowSteps(blocks.views[block].scales, task_.kv_head);
+      kernels::PrefetchNarrowSteps(steps, head_size_);
+      if (blocks.views[block].values == nullptr) {
+        CopyRemoteScores(std::exchange(remote_offset, remote_offset + kBlockPositions));
+      } else {
+        const int8_t* next_tile = tile + 1 < blocks.key_tiles.size()
+                                      ? blocks.key_tiles[tile + 1]
+                                      : scratch_.byte_blocks.value_tiles[0];
+        blocks.tile_checksums[tile] =
+            kernels::ComputeNarrowScores({blocks.key_tiles[tile], head_size_, next_tile},
+                                         scratch_.narrow_queries, scratch_.block_scores);
+        ++tile;
+      }
+      kernels::WeighNarrowBlock(steps, head_size_, scratch_.narrow_queries, scratch_.block_scores,
+                                GetRelativeWeights(block), &scratch_.summaries[block],
+                                blocks.views.size());
+    }
+  }
+
+  std::span<kernels::BlockVector<int16_t>> GetRelativeWeights(size_t block) const {
+    return {&scratch_.relative_weights[block * query_count_], query_count_};
+  }
+
+  void CopyRemoteScores(size_t remote_offset) {
+    for (size_t query = 0; query < query_count_; ++query) {
+      const int32_t* scores = &request_.remote_scores[GetRemoteOffset(query) + remote_offset];
+      const int32_t offset = scratch_.narrow_queries[query].GetScoreOffset();
+      std::transform(scores, scores + kBlockPositions, scratch_.block_scores[query].begin(),
+                     [offset](int32_t score) { return score + offset; });
+    }
+  }
+
+  void ComputeWeights(size_t query) {
+    const size_t stride = scratch_.key_steps.size();
+    const size_t remote_count = scratch_.byte_blocks.CountRemotePositions();
+    const std::span scores(&scratch_.scores[query * stride], stride);
+    const std::span weights(&scratch_.weights[query * stride], stride);
+    std::copy_n(request_.remote_scores.data() + GetRemoteOffset(query), remote_count,
+                scores.data());
+    heads_.sum_scales[GetHeadIndex(query)] = kernels::ComputeAttentionWeights(
+        {.scores = scores,
+         .key_steps = scratch_.key_steps,
+         .value_steps = scratch_.value_steps,
+         .query_step = heads_.query_steps[GetHeadIndex(query)],
+         .position_count = CountBytePositions(query / group_size_),
+         .narrow_blocks =
+             std::span(scratch_.summaries).subspan(query * GetNarrowCount(), GetNarrowCount())},
+        weights);
+    std::copy_n(weights.data(), remote_count,
+                request_.remote_weights.data() + GetRemoteOffset(query));
+  }
+
+  void SumByteValues() {
+    BlockList& blocks = scratch_.byte_blocks;
+    const std::span narrow_tiles(scratch_.narrow_blocks.value_tiles);
+    scratch_.sums.assign(query_count_ * head_size_, 0);
+    kernels::AccumulateValueSums(
+        blocks.value_tiles, head_size_,
+        std::span(scratch_.weights).subspan(blocks.CountRemotePositions()),
+        scratch_.key_steps.size(), scratch_.sums,
+        {blocks.tile_checksums, narrow_tiles.empty() ? GetNextTaskTile() : narrow_tiles[0]});
+  }
+
+  void SumNarrowValues() {
+    BlockList& blocks = scratch_.narrow_blocks;
+    scratch_.narrow_weight_sums.assign(query_count_, 0);
+    scratch_.block_weights.resize(query_count_);
+    size_t tile = 0;
+    size_t remote_offset = scratch_.byte_blocks.CountRemotePositions();
+    for (size_t block = 0; block < blocks.views.size(); ++block) {
+      kernels::RoundNarrowWeights(GetRelativeWeights(block), &scratch_.summaries[block],
+                                  blocks.views.size(), scratch_.block_weights);
+      for (size_t query = 0; query < query_count_; ++query) {
+        scratch_.narrow_weight_sums[query] += scratch_.block_weights[query].sum;
+      }
+      if (blocks.views[block].values == nullptr) {
+        WriteRemoteWeights(std::exchange(remote_offset, remote_offset + kBlockPositions));
+        continue;
+      }
+      const int8_t* next_tile =
+          tile + 1 < blocks.value_tiles.size() ? blocks.value_tiles[tile + 1] : GetNextTaskTile();
+      const uint32_t checksum = kernels::AccumulateNarrowValueSums(
+          {blocks.value_tiles[tile], head_size_, next_tile}, scratch_.block_weights, scratch_.sums);
+      blocks.tile_checksums[tile] = static_cast<uint32_t>(blocks.tile_checksums[tile] + checksum);
+      ++tile;
+    }
+  }
+
+  void WriteRemoteWeights(size_t remote_offset) {
+    for (size_t query = 0; query < query_count_; ++query) {
+      const kernels::NarrowWeights& weights = scratch_.block_weights[query];
+      std::ranges::transform(
+          weights.bytes, &request_.remote_weights[GetRemoteOffset(query) + remote_offset],
+          [shift = weights.shift](uint8_t byte) { return static_cast<uint16_t>(byte << shift); });
+    }
+  }
+
+  // A narrow digit d stands for d + 1/2, in remote blocks too.
+  void WriteValueSums(size_t query) {
+    const auto offset = static_cast<int32_t>(scratch_.narrow_weight_sums[query] >> 1);
+    const std::span sums(&scratch_.sums[query * head_size_], head_size_);
+    std::ranges::transform(sums, &heads_.value_sums[GetHeadIndex(query) * head_size_],
+                           [offset](int32_t sum) { return sum + offset; });
+  }
+
+  const ModelConfig& config_;
+  const AttentionTask& task_;
+  const AttentionRequest& request_;
+  const AttentionHeads& heads_;
+  AttentionScratch& scratch_;
+  const KvLayout byte_layout_;
+  const KvLayout narrow_layout_;  // Used only if the model has narrow blocks.
+  const size_t head_size_;
+  const size_t group_size_;
+  const size_t query_count_;
+};
+
+}  // namespace
+
+void RunAttentionTask(const ModelConfig& config, const AttentionTask& task,
+                      const AttentionHeads& heads) {
+  thread_local AttentionScratch scratch;
+  HeadAttention(config, task, heads, scratch).Run();
+}
+
+}  // namespace codedlm::model
