@@ -24,17 +24,6 @@ void RunPasses(std::span<float> values, Function run_pass) {
   });
 }
 
-// Multiplies by the transpose of the rotation.
-void UnrotateFloats(std::span<float> values) {
-  RunPasses(values,
-            [](const float* __restrict source, size_t half_size, float* __restrict destination) {
-              for (size_t i = 0; i < half_size; ++i) {
-                destination[2 * i] = source[i] + source[half_size + i];
-                destination[2 * i + 1] = source[i] - source[half_size + i];
-              }
-            });
-}
-
 }  // namespace
 
 void MultiplyVector(float factor, std::span<float> values) {
@@ -54,26 +43,20 @@ void RotateFloats(std::span<float> values) {
   });
 }
 
+void UnrotateFloats(std::span<float> values) {
+  RunPasses(values,
+            [](const float* __restrict source, size_t half_size, float* __restrict destination) {
+              for (size_t i = 0; i < half_size; ++i) {
+                destination[2 * i] = source[i] + source[half_size + i];
+                destination[2 * i + 1] = source[i] - source[half_size + i];
+              }
+            });
+}
+
 void UnrotateToUnitVector(std::span<const int8_t> rotated, std::span<float> values) {
   std::copy(rotated.begin(), rotated.end(), values.begin());
   UnrotateFloats(values);
   NormalizeVector(values);
-}
-
-void ConvertToBlockRotation(std::span<const InputBlock> blocks, std::span<float> vectors) {
-  if (blocks.size() == 1) return;
-  std::vector<float> values(blocks.back().first_column + blocks.back().column_count);
-  const size_t vector_count = vectors.size() / values.size();
-  for (size_t index = 0; index < vector_count; ++index) {
-    for (size_t i = 0; i < values.size(); ++i) values[i] = vectors[i * vector_count + index];
-    const float norm = std::sqrt(SumSquares(values));
-    UnrotateFloats(values);
-    for (const InputBlock block : blocks) {
-      RotateFloats(std::span(values).subspan(block.first_column, block.column_count));
-    }
-    NormalizeVector(values);
-    for (size_t i = 0; i < values.size(); ++i) vectors[i * vector_count + index] = values[i] * norm;
-  }
 }
 
 }  // namespace codedlm::model

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "kernels/instruction_set.h"
-#include "model/model_config.h"
 
 // Floating-point vector operations for the importer.
 
@@ -69,10 +68,9 @@ void NormalizeVector(std::span<float> values);
 // Multiplies an even number of `values` by the rotation H of docs/reference/arithmetic.md, which is
 // 2^(passes / 2) times an orthogonal matrix.
 void RotateFloats(std::span<float> values);
+// Multiplies by the transpose of H.
+void UnrotateFloats(std::span<float> values);
 // Writes the unit vector that H maps to a multiple of `rotated`, or zeros.
 void UnrotateToUnitVector(std::span<const int8_t> rotated, std::span<float> values);
-// `vectors` is [channel][vector]. Replaces the rotation of each whole vector by that of `blocks`,
-// keeping its norm.
-void ConvertToBlockRotation(std::span<const InputBlock> blocks, std::span<float> vectors);
 
 }  // namespace codedlm::model

@@ -114,6 +114,8 @@ class Importer {
     progress_.BeginPhase("converting to 8 bits for calibration", kEightBitConversionCost);
     SourceConfig config = config_;
     SetDefaultPrecision(8, config.model);
+    // Calibration needs the original value channels, which the narrow cache would round coarsely.
+    config.rotates_values = config.model.has_narrow_cache = false;
     const StagingDirectory staging(options_.output_directory / kStagingDirectoryName);
     CODEDLM_RETURN_IF_ERROR(WriteModel(config, staging.GetPath()));
     return BatchRunner::Open(staging.GetPath(), pool_);
@@ -218,6 +220,7 @@ Result<ImportLoss> ImportModel(const ImportOptions& options, ThreadPool& pool) {
                            ReadSourceConfig(options.source_directory, options.weight_bits));
   config.model.context_length = std::min(config.model.context_length, options.max_context_length);
   SetArithmeticVersion(options.arithmetic_version, config.model);
+  config.rotates_values = options.arithmetic_version >= 2;
   config.model.has_narrow_cache = options.has_narrow_cache.value_or(config.model.has_narrow_cache);
   CODEDLM_ASSIGN_OR_RETURN(Checkpoint checkpoint,
                            OpenCheckpoint(options.source_directory, files, config));

@@ -126,13 +126,16 @@ Result<QueryKeyFactors> ConvertQueriesAndKeys(const SourceConfig& config, const 
   return factors;
 }
 
-Result<std::vector<int32_t>> ConvertBias(const SourceLayer& layer, const Factors& row_factors) {
+Result<std::vector<int32_t>> ConvertBias(const SourceLayer& layer, const MatrixRecipe& qkv) {
   Factors bias = layer.query_bias;
   AppendFactors(bias, layer.key_bias);
   AppendFactors(bias, layer.value_bias);
+  Factors scaled = MultiplyFactors(bias, qkv.row_factors);
+  if (qkv.row_rotation)
+    qkv.row_rotation->RotateHeads(std::span(scaled).last(layer.value_bias.size()));
   std::vector<int32_t> converted;
   for (size_t i = 0; i < bias.size(); ++i) {
-    const float value = std::ldexp(bias[i] * row_factors[i], kernels::kNarrowFractionBits);
+    const float value = std::ldexp(scaled[i], kernels::kNarrowFractionBits);
     if (std::abs(value) > 0x1p30F) {
       return MakeError(StatusCode::kInvalidArgument, "QKV bias {} is too large for a narrow value",
                        bias[i]);
@@ -163,9 +166,11 @@ Status ConvertAttention(const SourceConfig& config, const SourceLayer& layer,
   qkv = {.tensors = {layer.query, layer.key, layer.value}, .row_factors = factors.query};
   AppendFactors(qkv.row_factors, factors.key);
   AppendFactors(qkv.row_factors, value_factors);
+  if (config.rotates_values)
+    qkv.row_rotation = output.column_rotation = ValueRotation(model.head_size);
   converted.parameters.attention_norm =
       ConvertNorm(layer.attention_norm, GetGains(gains, MatrixKind::kQueryKeyValue), random, qkv);
-  CODEDLM_ASSIGN_OR_RETURN(converted.parameters.qkv_bias, ConvertBias(layer, qkv.row_factors));
+  CODEDLM_ASSIGN_OR_RETURN(converted.parameters.qkv_bias, ConvertBias(layer, qkv));
   return {};
 }
 

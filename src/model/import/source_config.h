@@ -14,6 +14,7 @@ struct SourceConfig {
   RopeSettings rope;
   bool has_tied_embeddings = false;
   bool has_fused_matrices = false;  // qkv_proj and gate_up_proj.
+  bool rotates_values = false;      // By ValueRotation. The importer sets it.
 };
 
 // Reads the config.json of a Hugging Face directory. Any setting that would change the model's

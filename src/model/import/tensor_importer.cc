@@ -2,7 +2,6 @@
 
 #include "kernels/packed_matrix.h"
 #include "model/default_precision.h"
-#include "model/import/float_vector.h"
 #include "model/import/layer_conversion.h"
 #include "model/model_sections.h"
 
@@ -73,8 +72,9 @@ class TensorImporter {
       recipe.rotated_blocks.push_back(model.GetInputBlock(index, block));
     }
     Buffer<float> directions;
-    if (!calibrations_.empty()) directions = calibrations_[index].input_directions;
-    ConvertToBlockRotation(recipe.rotated_blocks, directions);
+    if (!calibrations_.empty()) {
+      directions = ConvertInputDirections(recipe, calibrations_[index].input_directions);
+    }
     rule.input_directions = directions;
     CODEDLM_ASSIGN_OR_RETURN(QuantizedMatrix matrix, QuantizeMatrix(recipe, rule, pool_));
     parameters_.row_scales.push_back(std::move(matrix.row_scales));

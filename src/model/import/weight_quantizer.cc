@@ -39,20 +39,43 @@ float FindMaxMagnitude(std::span<const float> values) {
   });
 }
 
-// With H the rotation of `passes` passes, W x = (W H^T / 2^passes) (H x).
 void TransformRow(const MatrixRecipe& recipe, size_t row, std::span<float> values) {
-  const auto scale_block = [&](InputBlock block, int pass_count) {
-    const std::span part = values.subspan(block.first_column, block.column_count);
-    const float row_factor = std::ldexp(recipe.row_factors[row], -pass_count);
-    kernels::RunVectorized([=, factors = &recipe.column_factors[block.first_column]] {
-      for (size_t i = 0; i < part.size(); ++i) part[i] = part[i] * factors[i] * row_factor;
-    });
-    return part;
-  };
-  if (recipe.rotated_blocks.empty()) scale_block({0, static_cast<uint32_t>(values.size())}, 0);
+  kernels::RunVectorized(
+      [=, factors = recipe.column_factors.data(), row_factor = recipe.row_factors[row]] {
+        for (size_t i = 0; i < values.size(); ++i) values[i] = values[i] * factors[i] * row_factor;
+      });
+  if (recipe.column_rotation) recipe.column_rotation->RotateHeads(values);
+  // With H the rotation of `passes` passes, W x = (W H^T / 2^passes) (H x).
   for (const InputBlock block : recipe.rotated_blocks) {
-    RotateFloats(scale_block(block, kernels::GetRotationPassCount(block.column_count)));
+    const std::span part = values.subspan(block.first_column, block.column_count);
+    MultiplyVector(std::ldexp(1.0F, -kernels::GetRotationPassCount(part.size())), part);
+    RotateFloats(part);
   }
+}
+
+// As VisitRowGroups, for the matrix that `recipe` describes.
+Status VisitTransformedRows(const MatrixRecipe& recipe, size_t group_size, ThreadPool& pool,
+                            const RowVisitor& visit) {
+  const size_t column_count = recipe.column_factors.size();
+  const size_t first_value_row = recipe.row_factors.size() - recipe.tensors.back().shape[0];
+  const auto visit_rows = [&](size_t first_row, std::span<float> values, size_t thread_index) {
+    const size_t row_count = values.size() / column_count;
+    for (size_t row = 0; row < row_count; ++row) {
+      TransformRow(recipe, first_row + row, values.subspan(row * column_count, column_count));
+    }
+    if (recipe.row_rotation && first_row >= first_value_row) {
+      recipe.row_rotation->RotateColumns(values);
+    }
+    for (size_t row = 0; row < row_count; row += group_size) {
+      visit(
+          first_row + row,
+          values.subspan(row * column_count, std::min(group_size, row_count - row) * column_count),
+          thread_index);
+    }
+  };
+  const size_t read_size =
+      recipe.row_rotation ? recipe.row_rotation->GetHeadSize() : std::max(group_size, kRowsPerRead);
+  return VisitRowGroups(recipe.tensors, read_size, pool, visit_rows);
 }
 
 float ChooseRowScale(std::span<const float> values, const RoundingRule& rule) {
@@ -106,15 +129,32 @@ Status VisitRowGroups(std::span<const SourceTensor> tensors, size_t group_size, 
   return {};
 }
 
+Buffer<float> ConvertInputDirections(const MatrixRecipe& recipe, Buffer<float> directions) {
+  if (recipe.rotated_blocks.size() == 1 && !recipe.column_rotation) return directions;
+  std::vector<float> values(recipe.column_factors.size());
+  const size_t count = directions.size() / values.size();
+  for (size_t index = 0; index < count; ++index) {
+    for (size_t i = 0; i < values.size(); ++i) values[i] = directions[i * count + index];
+    const float norm = std::sqrt(SumSquares(values));
+    UnrotateFloats(values);
+    if (recipe.column_rotation) recipe.column_rotation->RotateHeads(values);
+    for (const InputBlock block : recipe.rotated_blocks) {
+      RotateFloats(std::span(values).subspan(block.first_column, block.column_count));
+    }
+    NormalizeVector(values);
+    for (size_t i = 0; i < values.size(); ++i) directions[i * count + index] = values[i] * norm;
+  }
+  return directions;
+}
+
 Result<QuantizedMatrix> QuantizeMatrix(const MatrixRecipe& recipe, const RoundingRule& rule,
                                        ThreadPool& pool) {
   const size_t column_count = recipe.column_factors.size();
   std::vector<float> scales(recipe.row_factors.size());
   const auto choose_scale = [&](size_t row, std::span<float> values, size_t /*thread_index*/) {
-    TransformRow(recipe, row, values);
     scales[row] = ChooseRowScale(values, rule);
   };
-  CODEDLM_RETURN_IF_ERROR(VisitRows(recipe.tensors, pool, choose_scale));
+  CODEDLM_RETURN_IF_ERROR(VisitTransformedRows(recipe, 1, pool, choose_scale));
 
   // The scales share an exponent, so a second pass divides by the ones that can be stored.
   QuantizedMatrix matrix = {Buffer<int8_t>(scales.size() * column_count), QuantizeVector(scales)};
@@ -125,7 +165,6 @@ Result<QuantizedMatrix> QuantizeMatrix(const MatrixRecipe& recipe, const Roundin
     for (size_t offset = 0, row = first_row; offset < values.size();
          offset += column_count, ++row) {
       const std::span<float> row_values = values.subspan(offset, column_count);
-      TransformRow(recipe, row, row_values);
       const float mantissa =
           std::clamp(std::ceil(std::ldexp(scales[row], -exponent)), 1.0F, 32767.0F);
       matrix.row_scales.mantissas[row] = static_cast<int16_t>(mantissa);
@@ -140,7 +179,7 @@ Result<QuantizedMatrix> QuantizeMatrix(const MatrixRecipe& recipe, const Roundin
     });
   };
   const size_t group_size = feedback ? ErrorFeedback::kMaxRowCount : kRowsPerRead;
-  CODEDLM_RETURN_IF_ERROR(VisitRowGroups(recipe.tensors, group_size, pool, round_rows));
+  CODEDLM_RETURN_IF_ERROR(VisitTransformedRows(recipe, group_size, pool, round_rows));
   return matrix;
 }
 

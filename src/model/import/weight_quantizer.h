@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -9,6 +10,7 @@
 #include "base/status.h"
 #include "base/thread_pool.h"
 #include "model/import/safetensors_reader.h"
+#include "model/import/value_rotation.h"
 #include "model/model_config.h"
 #include "model/model_parameters.h"
 
@@ -23,6 +25,10 @@ struct MatrixRecipe {
   std::vector<float> column_factors;
   // The graph rotates these parts of the input, which the matrix undoes. Empty for the embeddings.
   std::vector<InputBlock> rotated_blocks;
+  // These follow the factors. The first mixes the rows of each head of the last tensor, and the
+  // second the columns of each head. Every tensor then has whole heads.
+  std::optional<ValueRotation> row_rotation;
+  std::optional<ValueRotation> column_rotation;
 };
 
 struct QuantizedMatrix {
@@ -38,6 +44,10 @@ struct RoundingRule {
   // For ErrorFeedback. Empty rounds each weight to the nearest level.
   std::span<const float> input_directions;
 };
+
+// `directions` is [column][direction], from a model that rotates whole rows and no value heads.
+// Returns them for the input of `recipe`.
+Buffer<float> ConvertInputDirections(const MatrixRecipe& recipe, Buffer<float> directions);
 
 Result<QuantizedMatrix> QuantizeMatrix(const MatrixRecipe& recipe, const RoundingRule& rule,
                                        ThreadPool& pool);
