@@ -34,6 +34,11 @@ CommandRegistration::Action DefineReference(CLI::App& command) {
                      "Memory for the attention cache; default: an eighth of physical memory");
   command.add_flag("--logits", options->stream.prints_logits,
                    "Also print every position's logits, in units of 2^-16");
+  command
+      .add_option("--logit-stride", options->stream.logit_stride,
+                  "Print only the logits of positions that are multiples of this")
+      ->check(CLI::PositiveNumber)
+      ->needs("--logits");
   command.add_flag("--perplexity", options->stream.prints_perplexity,
                    "Also print the prompt's perplexity and per-token log probabilities");
   return [options] { return RunReference(*options); };

@@ -86,7 +86,8 @@ class ReferenceStream {
                              request::ParseCompletionRequest(text, generator_.GetTextCodec()));
     const request::CompletionRequest& request = line.request;
     const size_t logit_count =
-        (request.prompt_tokens.size() + request.parameters.max_token_count - 1) *
+        DivideRoundingUp(request.prompt_tokens.size() + request.parameters.max_token_count - 1,
+                         options_.logit_stride) *
         generator_.GetTextCodec().GetVocabularySize();
     if (options_.prints_logits && logit_count > kMaxPrintedLogits) {
       return MakeError(StatusCode::kResourceExhausted,
@@ -117,7 +118,7 @@ class ReferenceStream {
   }
 
   void RecordLogits(uint32_t position, std::span<const int32_t> logits, PendingLine& line) const {
-    if (options_.prints_logits) {
+    if (options_.prints_logits && position % options_.logit_stride == 0) {
       line.logit_rows += fmt::format("{}[{}]", position == 0 ? "" : ",", fmt::join(logits, ","));
     }
     const std::vector<TokenId>& prompt = line.request.prompt_tokens;

@@ -13,6 +13,7 @@ namespace codedlm::reference_stream {
 struct ReferenceStreamOptions {
   uint64_t cache_bytes = model::ReferenceGenerator::kDefaultCacheBytes;
   bool prints_logits = false;
+  uint32_t logit_stride = 1;  // Only the logits of positions that are multiples of it are printed.
   bool prints_perplexity = false;
 };
 

@@ -78,3 +78,9 @@ def test_damaged_model_gives_no_answer(tiny_model, tmp_path):
     result, answers = run_reference(path.parent, make_line())
     assert (result.returncode, answers) == (1, [])
     assert f"{path} is damaged: section matrix.".encode() in result.stderr
+
+
+def test_logit_stride_selects_positions(tiny_model):
+    (all_rows,) = run_reference(tiny_model, make_line(), "--logits")[1]
+    (some_rows,) = run_reference(tiny_model, make_line(), "--logits", "--logit-stride=5")[1]
+    assert some_rows["logits"] == all_rows["logits"][::5]

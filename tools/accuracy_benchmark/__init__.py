@@ -1,0 +1,1 @@
+"""Measures the accuracy of imported models; see docs/development/benchmarks.md."""
