@@ -20,20 +20,17 @@ def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: item.get_closest_marker("starts_first") is None)
 
 
-def generate_model(tmp_path_factory, preset):
+def generate_model(tmp_path_factory, preset, *options):
     directory = tmp_path_factory.mktemp("models") / preset
-    run_command(
-        get_binary_path(),
-        "model",
-        "generate",
-        "--preset",
-        preset,
-        "--seed",
-        1,
-        "--output",
-        directory,
-    )
+    arguments = ["model", "generate", "--preset", preset, "--seed", 1, *options]
+    run_command(get_binary_path(), *arguments, "--output", directory)
     return directory
+
+
+@pytest.fixture(scope="session")
+def legacy_model(tmp_path_factory):
+    """Has arithmetic version 1, which release 0.4.0 runs."""
+    return generate_model(tmp_path_factory, "tiny", "--arithmetic-version=1")
 
 
 @pytest.fixture(scope="session")

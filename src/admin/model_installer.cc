@@ -72,7 +72,10 @@ class ModelInstaller {
   Status StartInstallation() {
     const Result<Json> state = client_.SendCommand(
         {"POST", path_, {}, model::SerializeModelConfig(model_.GetIndex().config)});
-    if (state.GetStatus().GetCode() == StatusCode::kNotFound) {
+    // Release 0.4.0 gives this error for the configuration of arithmetic version 2.
+    const bool is_too_new =
+        state.GetStatus().GetMessage().find("feed_forward_size is missing") != std::string::npos;
+    if (state.GetStatus().GetCode() == StatusCode::kNotFound || is_too_new) {
       return state.GetStatus().AddContext("upgrade the station first, with 'codedlm upgrade'");
     }
     if (state.IsOk()) installation_count_ = state->at("installation_count");

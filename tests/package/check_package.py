@@ -31,9 +31,9 @@ RELEASES = ["bookworm", "trixie", "forky", "sid"]
 
 
 @pytest.fixture
-def network(tmp_path, tiny_model, small_model):
+def network(tmp_path, legacy_model, small_model):
     (tmp_path / "new-model").symlink_to(small_model)
-    with open_board_network(tmp_path, tiny_model) as board_network:
+    with open_board_network(tmp_path, legacy_model) as board_network:
         yield board_network
 
 
