@@ -83,7 +83,9 @@ void PrintImportLoss(const model::ImportLoss& loss) {
   if (loss.against_eight_bits &&
       loss.against_float.GetDivergence() + loss.against_eight_bits->GetDivergence() >
           model::kMaxExpectedDivergence) {
-    fmt::print(stderr, "warning: the KL divergence is above {} nats; --weight-bits 8 loses less\n",
+    fmt::print(stderr,
+               "warning: the KL divergence is above {} nats; --weight-bits 8 and --no-narrow-cache "
+               "lose less\n",
                model::kMaxExpectedDivergence);
   }
   PrintLoss("of the 8-bit model against the float model", "built-in", loss.against_float);

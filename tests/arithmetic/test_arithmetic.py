@@ -78,7 +78,7 @@ def write_random_model(directory, seed, weight_bits, has_extras, exponent_spread
 
     if version == 2:
         config["arithmetic_version"] = 2
-        config["has_narrow_cache"] = False
+        config["has_narrow_cache"] = True
         config["feed_forward_total_size"] = config.pop("feed_forward_size")
         # With 96, the last block has more rotation passes than the others.
         config["feed_forward_block_size"] = 96 if has_extras else 32
@@ -121,12 +121,16 @@ def test_tiny_preset_over_several_blocks(tiny_model):
     assert len(assert_implementations_agree(tiny_model, prompt_length=300)) >= 4
 
 
+def test_tiny_preset_of_version_1(legacy_model):
+    assert len(assert_implementations_agree(legacy_model, prompt_length=140)) >= 4
+
+
 def test_tiny_preset_at_5_bits(tmp_path):
     run_command(
         *(get_binary_path(), "model", "generate", "--preset", "tiny", "--weight-bits", "5"),
-        *("--output", tmp_path),
+        *("--narrow-cache", "--output", tmp_path),
     )
-    assert len(assert_implementations_agree(tmp_path, prompt_length=20)) >= 4
+    assert len(assert_implementations_agree(tmp_path, prompt_length=330)) >= 4
 
 
 def test_filters_penalties_and_logprobs(tiny_model):
@@ -177,4 +181,4 @@ def test_irregular_shapes(tmp_path, weight_bits, has_extras, version):
 @pytest.mark.parametrize(("version", "weight_bits"), [(1, 8), (2, 5)])
 def test_scales_that_saturate_or_vanish(tmp_path, seed, exponent_spread, version, weight_bits):
     write_random_model(tmp_path, seed, weight_bits, seed % 2 == 1, exponent_spread, version)
-    assert_implementations_agree(tmp_path, prompt_length=20)
+    assert_implementations_agree(tmp_path, prompt_length=20 if version == 1 else 200)

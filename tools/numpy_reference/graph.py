@@ -6,10 +6,9 @@ from pathlib import Path
 import numpy as np
 
 from numpy_reference import operations
+from numpy_reference.attention import Head, HeadCache
 from numpy_reference.model_file import ModelFile, Vector
 from numpy_reference.operations import NARROW_LIMIT_BITS, WIDE_LIMIT_BITS, WIDE_UNIT, Scale
-
-QuantizedHead = tuple[Vector, int]  # The int8 values and their step code.
 
 
 class Sequence:
@@ -29,8 +28,9 @@ class Sequence:
         frequencies = np.frombuffer(self._file.read_section("rope_frequencies"), "<u8")
         self._rope_frequencies: list[int] = frequencies.tolist()
         # By layer and KV head.
-        self._keys: dict[tuple[int, int], list[QuantizedHead]] = defaultdict(list)
-        self._values: dict[tuple[int, int], list[QuantizedHead]] = defaultdict(list)
+        self._caches: dict[tuple[int, int], HeadCache] = defaultdict(
+            lambda: HeadCache(self._config.get("has_narrow_cache", False))
+        )
         self._position = 0
 
     def append_token(self, token: int) -> Vector:
@@ -78,7 +78,7 @@ class Sequence:
         branch = self._apply_matrix(index, values, scale, 32, WIDE_LIMIT_BITS)
         return operations.clamp(residual + branch, WIDE_LIMIT_BITS)
 
-    def _quantize_query_or_key(self, head: Vector, norm_name: str) -> QuantizedHead:
+    def _quantize_query_or_key(self, head: Vector, norm_name: str) -> Head:
         if self._config["has_qk_norm"]:
             weights = self._file.read_scaled_vector(norm_name)
             normalized, scale = operations.normalize(head << 16, self._config["norm_epsilon"])
@@ -87,7 +87,7 @@ class Sequence:
             head = operations.rescale(products, exponent, NARROW_LIMIT_BITS)
         turned = operations.rope(head, self._rope_frequencies, self._position)
         rotated, shift = operations.rotate(turned)
-        return operations.quantize_head(rotated, shift - 32)
+        return Head(*operations.quantize_head(rotated, shift - 32))
 
     def _attend(self, layer: int, qkv: Vector) -> Vector:
         head_count, kv_head_count = self._config["head_count"], self._config["kv_head_count"]
@@ -95,17 +95,12 @@ class Sequence:
         queries, keys, values = np.split(heads, [head_count, head_count + kv_head_count])
         outputs = []
         for kv_head, group in enumerate(np.split(queries, kv_head_count)):
-            cached_keys, cached_values = self._keys[layer, kv_head], self._values[layer, kv_head]
-            cached_keys.append(
-                self._quantize_query_or_key(keys[kv_head], f"layer.{layer}.key_norm")
+            cache = self._caches[layer, kv_head]
+            cache.append_position(
+                self._quantize_query_or_key(keys[kv_head], f"layer.{layer}.key_norm"),
+                Head(*operations.quantize_head(values[kv_head], -16)),
             )
-            cached_values.append(operations.quantize_head(values[kv_head], -16))
-            context = (*_stack_heads(cached_keys), *_stack_heads(cached_values))
             for query in group:
                 quantized = self._quantize_query_or_key(query, f"layer.{layer}.query_norm")
-                outputs.append(operations.attend(*quantized, *context))
+                outputs.append(cache.attend(quantized))
         return np.concatenate(outputs)
-
-
-def _stack_heads(heads: list[QuantizedHead]) -> tuple[Vector, Vector]:
-    return np.array([values for values, _ in heads]), np.array([code for _, code in heads])

@@ -148,27 +148,6 @@ def rope(head: Vector, frequencies: list[int], position: int) -> Vector:
     return np.concatenate([first * cosines - second * sines, first * sines + second * cosines])
 
 
-def attend(
-    query: Vector,
-    query_code: int,
-    keys: Vector,
-    key_codes: Vector,
-    values: Vector,
-    value_codes: Vector,
-) -> Vector:
-    shifts = np.maximum(28 - query_code // 8 - key_codes // 8, 0)
-    scores = ((keys @ query) * (8 + query_code % 8) * (8 + key_codes % 8)) >> shifts
-    weights = exp2((scores.max() - scores) << 6) >> 4
-    top = int(value_codes.max()) // 8
-    folded = (weights * (8 + value_codes % 8)) >> (top - value_codes // 8)
-    shift = 0
-    while round_shift(folded, shift).max() > 65535 or (folded.sum() >> shift) + len(keys) > 2**23:
-        shift += 1
-    scale = make_scale(2**60 // int(weights.sum()), shift + top - 79)
-    sums = round_shift(folded, shift) @ values
-    return rescale(sums * scale.mantissa, scale.exponent + 32, WIDE_LIMIT_BITS)
-
-
 def gated_unit(gate: Vector, up: Vector) -> Vector:
     powers = exp2(np.abs(gate)) >> 15
     result = 28744 - (powers * 7332 >> 15)

@@ -30,14 +30,11 @@ BatchRunner::BatchRunner(const Model& model, std::vector<kernels::PackedMatrixVi
 
 Status BatchRunner::RunChunks(std::span<const Chunk> chunks, const LinearFunction& linear) {
   const uint64_t epoch = model_.GetDamageEpoch();
-  blocks_.resize(chunks.size());
+  caches_.resize(chunks.size(), SequenceCache(layout_));
   for (size_t index = 0; index < chunks.size(); ++index) {
-    const size_t end_position = chunks[index].first_position + chunks[index].tokens.size();
-    blocks_[index].resize(DivideRoundingUp(end_position, kBlockPositions));
-    for (Block& block : blocks_[index]) {
-      block.values.resize(layout_.GetBlockValueSize());
-      block.scales.resize(layout_.GetBlockScaleSize());
-    }
+    if (chunks[index].first_position == 0) caches_[index] = SequenceCache(layout_);
+    CODEDLM_CHECK(chunks[index].first_position == caches_[index].GetPositionCount());
+    caches_[index].StartChunk(chunks[index].tokens.size());
   }
   pass_.Start(chunks);
   while (pass_.GetStage() != ForwardPass::Stage::kDone) {
@@ -52,6 +49,7 @@ Status BatchRunner::RunChunks(std::span<const Chunk> chunks, const LinearFunctio
     if (products.empty()) break;
     pass_.CompleteLinear(products, matrices_[index].GetRowCount());
   }
+  for (SequenceCache& cache : caches_) cache.FinishChunk();
   return model_.VerifyParameters(epoch);
 }
 
@@ -74,14 +72,10 @@ std::span<int32_t> BatchRunner::MultiplyInput(uint32_t matrix_index, std::span<c
 }
 
 void BatchRunner::RunAttention() {
-  std::vector<std::vector<KvLayerView>> views(blocks_.size());
-  for (size_t index = 0; index < blocks_.size(); ++index) {
-    for (Block& block : blocks_[index]) {
-      views[index].push_back(
-          layout_.GetLayerView(block.values.data(), block.scales.data(), pass_.GetLayer()));
-    }
-  }
-  pass_.AttendResident(std::vector<KvSequenceView>(views.begin(), views.end()));
+  std::vector<KvSequenceView> views;
+  views.reserve(caches_.size());
+  for (SequenceCache& cache : caches_) views.push_back(cache.ViewLayer(pass_.GetLayer()));
+  pass_.AttendResident(views);
   pass_.CompleteAttention();
 }
 

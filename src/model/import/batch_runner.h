@@ -10,6 +10,7 @@
 #include "base/thread_pool.h"
 #include "model/forward_pass.h"
 #include "model/model.h"
+#include "model/sequence_cache.h"
 
 namespace codedlm::model {
 
@@ -49,11 +50,6 @@ class BatchRunner {
                                    size_t spare_token_count = 0);
 
  private:
-  struct Block {
-    Buffer<int8_t> values;
-    Bytes scales;
-  };
-
   void RunAttention();
   void ReleaseMatrix(uint32_t matrix_index) const;
 
@@ -62,7 +58,7 @@ class BatchRunner {
   ThreadPool& pool_;
   KvLayout layout_;
   ForwardPass pass_;
-  std::vector<std::vector<Block>> blocks_;  // [sequence][block]
+  std::vector<SequenceCache> caches_;  // [sequence]
   Buffer<int32_t> products_;
 };
 

@@ -50,6 +50,16 @@ class StagingDirectory {
   std::filesystem::path path_;
 };
 
+// Returns fewer and longer sequences, in which most positions attend to narrow blocks.
+TokenSequences JoinSequences(const TokenSequences& sequences, size_t max_length) {
+  TokenSequences joined(1);
+  for (const std::vector<TokenId>& tokens : sequences) {
+    if (joined.back().size() + tokens.size() > max_length) joined.emplace_back();
+    joined.back().insert(joined.back().end(), tokens.begin(), tokens.end());
+  }
+  return joined;
+}
+
 constexpr std::string_view kStagingDirectoryName = "import.partial";
 
 class Importer {
@@ -137,6 +147,9 @@ class Importer {
                                                progress_, config_.model.matrix_precisions));
     }
     progress_.BeginPhase("running the 8-bit model on held-out text", kEvaluationCost);
+    if (config_.model.has_narrow_cache) {
+      text_.held_out = JoinSequences(text_.held_out, config_.model.context_length);
+    }
     CODEDLM_RETURN_IF_ERROR(runner->RunSequences(text_.held_out));
     for (size_t index = 0; index < text_.held_out.size(); ++index) {
       const std::span<const int32_t> logits = runner->GetLogits(index);
@@ -145,7 +158,8 @@ class Importer {
     return {};
   }
 
-  // Queries, keys and values have 8 bits at every width, so only this comparison shows their loss.
+  // Queries, keys and values are rounded to 8 bits at every width, so only this comparison shows
+  // their loss.
   Status CompareWithFloatModel(BatchRunner& runner) {
     progress_.BeginPhase("comparing with the float model", kFloatComparisonCost);
     CODEDLM_ASSIGN_OR_RETURN(
