@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "base/status.h"
-#include "kernels/attention_x86.h"
+#include "kernels/attention_simd.h"
 #include "kernels/checksum.h"
 #include "kernels/instruction_set.h"
 #include "kernels/packed_input.h"
@@ -12,7 +12,8 @@
 #include "kernels/tile_list.h"
 
 // A key tile is the 8-bit panels of the matrix [position][channel], and a value tile is those of
-// its transpose, so both products can run on the micro-kernels of the weights. x86-64 has its own.
+// its transpose, so both products can run on the micro-kernels of the weights. Only the instruction
+// sets that attention_simd.h does not cover do so.
 
 namespace codedlm::kernels {
 namespace {
@@ -307,12 +308,8 @@ void ComputeAttentionScores(std::span<const int8_t* const> key_tiles, size_t hea
       queries.size(), head_size, key_tiles.size() * kTilePositions, scores.size(), score_stride);
   if (query_count == 0) return;
   const internal::TileList keys = {key_tiles, head_size, options};
-#if defined(__x86_64__)
-  if (GetInstructionSet() != InstructionSet::kScalar) {
-    return internal::ComputeScoresOnX86(keys, queries.data(), query_count, scores.data(),
-                                        score_stride);
-  }
-#endif
+  if (internal::TryComputeScores(keys, queries.data(), query_count, scores.data(), score_stride))
+    return;
   thread_local PackedInput input;
   input.Reset(query_count, head_size);
   for (size_t query = 0; query < query_count; ++query) {
@@ -347,12 +344,9 @@ void AccumulateValueSums(std::span<const int8_t* const> value_tiles, size_t head
   const size_t query_count =
       CountQueries(sums.size(), head_size, position_count, weights.size(), weight_stride);
   if (query_count == 0) return;
-#if defined(__x86_64__)
-  if (GetInstructionSet() != InstructionSet::kScalar) {
-    return internal::AccumulateValueSumsOnX86({value_tiles, head_size, options}, weights.data(),
-                                              weight_stride, query_count, sums.data());
-  }
-#endif
+  if (internal::TryAccumulateValueSums({value_tiles, head_size, options}, weights.data(),
+                                       weight_stride, query_count, sums.data()))
+    return;
   PrefetchFirstTiles(value_tiles, kValueTilesPerSum, head_size);
   thread_local PackedInput input;
   thread_local Buffer<int32_t> products;

@@ -51,6 +51,9 @@ struct TileReadOptions {
   std::span<uint64_t> checksums;
   // If not null, a tile that the caller reads next. It is prefetched.
   const int8_t* next_tile = nullptr;
+  // From this position on, the last tile's scores are unspecified, and its weights must be 0. A
+  // tile with a checksum is read whole.
+  size_t last_position_count = kTilePositions;
 };
 
 // For `queries` shaped [query][head_size], and every position p of every tile t:

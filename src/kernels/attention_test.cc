@@ -147,6 +147,33 @@ TEST_P(AttentionTest, AddsTheChecksumsOfTheFirstTilesOnceAndGivesTheSameProducts
   }
 }
 
+TEST_P(AttentionTest, LastPositionCountDoesNotChangeTheProductsBeforeIt) {
+  constexpr size_t kStride = 2 * kTilePositions;
+  constexpr size_t kQueryCount = 7;
+  for (const size_t head_size : {48, 128}) {
+    const Tiles tiles(DrawValues<int8_t>(kStride * head_size, -128, 127), head_size);
+    const auto queries = DrawValues<int8_t>(kQueryCount * head_size, -128, 127);
+    for (size_t count = 1; count <= kTilePositions; ++count) {
+      const auto clear_later_positions = [count](auto values) {
+        for (size_t i = 0; i < values.size(); ++i) {
+          if (i % kStride >= kTilePositions + count) values[i] = 0;
+        }
+        return values;
+      };
+      const auto weights =
+          clear_later_positions(DrawValues<uint16_t>(kQueryCount * kStride, 0, 65535));
+      const auto compute_products = [&](const TileReadOptions& options) {
+        std::vector<int32_t> scores(weights.size());
+        std::vector<int32_t> sums(queries.size());
+        ComputeAttentionScores(tiles.keys, head_size, queries, scores, kStride, options);
+        AccumulateValueSums(tiles.values, head_size, weights, kStride, sums, options);
+        return std::pair(clear_later_positions(scores), sums);
+      };
+      ASSERT_EQ(compute_products({.last_position_count = count}), compute_products({})) << count;
+    }
+  }
+}
+
 TEST_P(AttentionTest, IsExactAtExtremeValues) {
   for (const int8_t value : {int8_t{-128}, int8_t{127}}) {
     const std::vector<int8_t> rows(2 * GetTileSize(kMaxHeadSize), value);

@@ -21,12 +21,10 @@ struct alignas(64) NarrowQuery {
   // `step_code` is from QuantizeHead.
   void Assign(std::span<const int8_t> query, uint8_t step_code);
 
-  // Returns what the half step of each digit adds to K q.
-  int32_t GetScoreOffset() const { return sum >> 1; }
-
   std::array<int8_t, kMaxHeadSize> values;
   std::array<int16_t, kMaxHeadSize> widened_values;  // Zeros follow the head.
-  int32_t sum;
+  int32_t score_offset;   // What the half step of each digit adds to K q.
+  int32_t biased_offset;  // The same for the digits as they are stored.
   uint8_t step;
 };
 
@@ -36,9 +34,13 @@ struct alignas(64) BlockVector : std::array<T, kTilePositions> {};
 
 // The weight of position i is bytes[i] << shift, below 2^16.
 struct NarrowWeights {
+  uint32_t GetSum() const {
+    return static_cast<uint32_t>(bias_correction / -internal::kNarrowValueBias) << shift;
+  }
+
   BlockVector<uint8_t> bytes;
-  uint32_t shift;
-  uint32_t sum;  // Of the weights.
+  int32_t shift;
+  int32_t bias_correction;  // The sum of `bytes`, times -kNarrowValueBias.
 };
 
 struct NarrowTileRead {
@@ -48,7 +50,7 @@ struct NarrowTileRead {
   const int8_t* next_tile;
 };
 
-// Writes K q + GetScoreOffset(). Returns the tile's checksum, from the registers that it
+// Writes K q + score_offset. Returns the tile's checksum, from the registers that it
 // multiplies.
 uint32_t ComputeNarrowScores(const NarrowTileRead& keys, std::span<const NarrowQuery> queries,
                              std::span<BlockVector<int32_t>> scores);

@@ -76,11 +76,11 @@ class NarrowAttentionTest : public InstructionSetTest {
     for (size_t query = 0; query < query_count; ++query) {
       std::ranges::copy(DrawValues<uint8_t>(kTilePositions, min_weight, 255),
                         weights[query].bytes.begin());
-      weights[query].shift = DrawValues<uint32_t>(1, 0, 8)[0];
-      weights[query].sum = 0;
+      weights[query].shift = DrawValues<int32_t>(1, 0, 8)[0];
+      weights[query].bias_correction = 0;
       for (size_t position = 0; position < kTilePositions; ++position) {
         const int32_t weight = weights[query].bytes[position] << weights[query].shift;
-        weights[query].sum += weight;
+        weights[query].bias_correction -= 8 * weights[query].bytes[position];
         for (size_t i = 0; i < head_size; ++i) {
           expected[query * head_size + i] += weight * values[position * head_size + i];
         }
@@ -285,7 +285,7 @@ TEST_P(NarrowAttentionTest, RoundingFollowsItsDefinition) {
       sum += expected << 3;
     }
     EXPECT_EQ(weights[0].shift, 3);
-    EXPECT_EQ(weights[0].sum, sum);
+    EXPECT_EQ(weights[0].GetSum(), sum);
   }
 }
 
@@ -314,7 +314,7 @@ TEST_P(NarrowAttentionTest, WeightsOfAContextStayWithinTheirBounds) {
       NarrowWeights weights;
       RoundNarrowWeights({&relative_weights[i], 1}, &summaries[i], 1, {&weights, 1});
       ASSERT_LE(std::ranges::max(weights.bytes) << weights.shift, UINT16_MAX) << trial;
-      sum += weights.sum;
+      sum += weights.GetSum();
     }
     EXPECT_LE(sum, kMaxAttentionWeightSum) << trial;
     if (trial % 4 == 0) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "kernels/instruction_set.h"
+#include "kernels/neon.h"
 #include "kernels/panel_layout.h"
 #include "kernels/short_lanes.h"
 #include "kernels/simd.h"
@@ -34,20 +35,27 @@ struct MultiplierBase {
   // Returns (byte >> shift) & mask for each byte. `mask` has no bit that the shift clears.
   static Register ExtractBits(Register bytes, int shift, uint8_t mask) {
 #if defined(__x86_64__)
+    using Bytes = Vector<uint8_t, kBytes>;
     using Shifted = Vector<uint16_t, kBytes>;  // x86-64 has no shift of bytes.
+    return std::bit_cast<Register>(std::bit_cast<Bytes>(std::bit_cast<Shifted>(bytes) >> shift) &
+                                   mask);
 #else
-    using Shifted = Vector<uint8_t, kBytes>;
+    const uint8x16_t shifted = std::bit_cast<uint8x16_t>(bytes) >> shift;
+    return std::bit_cast<Register>(mask == UINT8_MAX >> shift ? shifted : shifted & mask);
 #endif
-    return std::bit_cast<Register>(
-        std::bit_cast<Vector<uint8_t, kBytes>>(std::bit_cast<Shifted>(bytes) >> shift) & mask);
   }
 
   static Register ExtractKeyWord(const Register* lines, size_t word) {
+#if defined(__x86_64__)
     Register digits = {};
     CODEDLM_UNROLL for (const BitField& field : kFiveBitFields) {
       if (field.word == word) digits |= ExtractBits(lines[field.line], field.shift, field.mask);
     }
     return digits;
+#else
+    return std::bit_cast<Register>(ExtractFiveBitWord(
+        [lines](size_t line) { return std::bit_cast<uint8x16_t>(lines[line]); }, word));
+#endif
   }
 
   static void LoadAndCheck(const int8_t* address, const int8_t* weights, Register& stored,
@@ -140,16 +148,76 @@ struct Avx512Multiplier : MultiplierBase<64> {
   }
 };
 
+#else
+
+// ARMv8.0 (Cortex-A72).
+struct NeonMultiplier : MultiplierBase<16> {
+  template <bool kIsKey>
+  static void AddProducts(const DigitGroup<MultiplierBase>& digits, const int8_t* operands,
+                          Register& first, Register& second) {
+    int16x8_t products[2][2] = {};
+    CODEDLM_UNROLL for (size_t word = 0; word < kGroupWords; ++word) {
+      const auto operand = BroadcastLane<Ints<16>>(LoadUnaligned<int32_t>(operands + 4 * word));
+      CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
+        AddByteProducts<kIsKey>(std::bit_cast<int8x16_t>(digits[word][half]),
+                                std::bit_cast<int8x16_t>(operand), products[half]);
+      }
+    }
+    first = AddRowProducts(products[0], first);
+    second = AddRowProducts(products[1], second);
+  }
+
+ private:
+  template <bool kIsSigned>
+  static void AddByteProducts(int8x16_t left, int8x16_t right, int16x8_t (&sums)[2]) {
+    if (kIsSigned) {
+      sums[0] = vmlal_s8(sums[0], vget_low_s8(left), vget_low_s8(right));
+      sums[1] = vmlal_high_s8(sums[1], left, right);
+      return;
+    }
+    const uint8x16_t bytes = vreinterpretq_u8_s8(left);
+    const uint8x16_t operands = vreinterpretq_u8_s8(right);
+    sums[0] = vreinterpretq_s16_u16(
+        vmlal_u8(vreinterpretq_u16_s16(sums[0]), vget_low_u8(bytes), vget_low_u8(operands)));
+    sums[1] = vreinterpretq_s16_u16(vmlal_high_u8(vreinterpretq_u16_s16(sums[1]), bytes, operands));
+  }
+
+  static Register AddRowProducts(const int16x8_t (&products)[2], Register sums) {
+    return std::bit_cast<Register>(
+        vpadalq_s16(std::bit_cast<int32x4_t>(sums), vpaddq_s16(products[0], products[1])));
+  }
+};
+
+// ARMv8.2 (Cortex-A76).
+struct NeonDotProductMultiplier : MultiplierBase<16> {
+  static void RunFunction(const auto& function) { RunWithDotProduct(function); }
+
+  template <bool kIsKey>
+  static void AddProducts(const DigitGroup<MultiplierBase>& digits, const int8_t* operands,
+                          Register& first, Register& second) {
+    const auto words = LoadUnaligned<Register>(operands);
+    [&]<int... kWord>(std::integer_sequence<int, kWord...>) {
+      ((AddLaneDotProducts<kIsKey, kWord>(digits[kWord][0], words, first),
+        AddLaneDotProducts<kIsKey, kWord>(digits[kWord][1], words, second)),
+       ...);
+    }
+    (std::make_integer_sequence<int, kGroupWords>());
+  }
+};
+
 #endif
 
 // Calls visit(multiplier) for the instruction set in use. AVX-512 needs `has_panel_pairs`.
 void VisitNarrowMultiplier([[maybe_unused]] bool has_panel_pairs, const auto& visit) {
-  [[maybe_unused]] const InstructionSet instruction_set = GetInstructionSet();
+  const InstructionSet instruction_set = GetInstructionSet();
 #if defined(__x86_64__)
   if (instruction_set == InstructionSet::kAvx512Vnni && has_panel_pairs) {
     return visit(Avx512Multiplier());
   }
   if (instruction_set != InstructionSet::kScalar) return visit(Avx2Multiplier());
+#else
+  if (instruction_set == InstructionSet::kNeonDotProduct) return visit(NeonDotProductMultiplier());
+  if (instruction_set == InstructionSet::kNeon) return visit(NeonMultiplier());
 #endif
   visit(PortableMultiplier());
 }

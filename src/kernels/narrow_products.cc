@@ -32,12 +32,6 @@ struct NarrowScoreProduct {
     return step / kLineVectors * GetGroupCount(head_size) * kGroupLines * internal::kLineSize +
            step % kLineVectors * kBytes;
   }
-  template <size_t kBytes>
-  static size_t GetFirstRow(size_t step, size_t half) {
-    const size_t row = step * kBytes / internal::kWordSize;
-    return row / kPanelRows * internal::kNarrowKeyGroupPositions + row % kPanelRows +
-           half * kPanelRows;
-  }
 
   template <typename Multiplier>
   static void UnpackGroup(const auto& load_vector, DigitGroup<Multiplier>& digits) {
@@ -52,11 +46,15 @@ struct NarrowScoreProduct {
 
   const void* GetOperands(size_t query) const { return queries[query].values.data(); }
 
+  int32_t GetInitialSum(size_t query) const { return queries[query].biased_offset; }
+
   template <typename Words>
-  void StoreSums(size_t query, size_t row, Words sums) const {
-    const int32_t offset =
-        queries[query].GetScoreOffset() - internal::kNarrowKeyBias * queries[query].sum;
-    StoreUnaligned(sums + static_cast<uint32_t>(offset), &scores[query][row]);
+  void StoreSums(size_t query, size_t step, Words first, Words second) const {
+    const size_t row = step * sizeof(Words) / internal::kWordSize;
+    int32_t* output =
+        &scores[query][row / kPanelRows * internal::kNarrowKeyGroupPositions + row % kPanelRows];
+    StoreUnaligned(first, output);
+    StoreUnaligned(second, output + kPanelRows);
   }
 
   NarrowScoreProduct SkipQueries(size_t count) const { return {queries + count, scores + count}; }
@@ -79,10 +77,6 @@ struct NarrowValueProduct {
     const size_t offset = 2 * step * kBytes;
     return offset / internal::kLineSize * kPanelSize + offset % internal::kLineSize;
   }
-  template <size_t kBytes>
-  static size_t GetFirstRow(size_t step, size_t half) {
-    return (2 * step + half) * kBytes / internal::kWordSize;
-  }
 
   template <typename Multiplier>
   static void UnpackGroup(const auto& load_vector, DigitGroup<Multiplier>& digits) {
@@ -97,12 +91,17 @@ struct NarrowValueProduct {
 
   const void* GetOperands(size_t query) const { return weights[query].bytes.data(); }
 
+  int32_t GetInitialSum(size_t query) const { return weights[query].bias_correction; }
+
   template <typename Words>
-  void StoreSums(size_t query, size_t row, Words products) const {
-    int32_t* output = sums + query * head_size + row;
-    StoreUnaligned(LoadUnaligned<Words>(output) + (products << weights[query].shift) -
-                       internal::kNarrowValueBias * weights[query].sum,
-                   output);
+  void StoreSums(size_t query, size_t step, Words first, Words second) const {
+    constexpr size_t kLaneCount = sizeof(Words) / internal::kWordSize;
+    const Words shift = BroadcastLane<Words>(weights[query].shift);
+    int32_t* output = sums + query * head_size + 2 * step * kLaneCount;
+    first = (first << shift) + LoadUnaligned<Words>(output);
+    second = (second << shift) + LoadUnaligned<Words>(output + kLaneCount);
+    StoreUnaligned(first, output);
+    StoreUnaligned(second, output + kLaneCount);
   }
 
   NarrowValueProduct SkipQueries(size_t count) const {
@@ -130,7 +129,8 @@ uint32_t MultiplyNarrowTile(const NarrowTileRead read, const Product product) {
   for (size_t step = 0; step < step_count; ++step) {
     Register sums[kQueryCount][2];
     CODEDLM_UNROLL for (size_t query = 0; query < kQueryCount; ++query) {
-      sums[query][0] = sums[query][1] = Register{};
+      sums[query][0] = sums[query][1] =
+          std::bit_cast<Register>(BroadcastLane<Words>(product.GetInitialSum(query)));
     }
     size_t offset = Product::template GetTileOffset<kBytes>(step, read.head_size);
     _Pragma("GCC unroll 1") for (size_t group = 0; group < group_count; ++group) {
@@ -159,9 +159,9 @@ uint32_t MultiplyNarrowTile(const NarrowTileRead read, const Product product) {
         sums[query][1] = second;
       }
     }
-    CODEDLM_UNROLL for (size_t i = 0; i < 2 * kQueryCount; ++i) {
-      product.StoreSums(i / 2, Product::template GetFirstRow<kBytes>(step, i % 2),
-                        std::bit_cast<Words>(sums[i / 2][i % 2]));
+    CODEDLM_UNROLL for (size_t query = 0; query < kQueryCount; ++query) {
+      product.StoreSums(query, step, std::bit_cast<Words>(sums[query][0]),
+                        std::bit_cast<Words>(sums[query][1]));
     }
   }
   return SumLanes(std::bit_cast<Words>(checksum));
@@ -199,7 +199,9 @@ uint32_t RunNarrowProduct(const NarrowTileRead& read, Product product, size_t qu
 void NarrowQuery::Assign(std::span<const int8_t> query, uint8_t step_code) {
   std::ranges::copy(query, values.begin());
   std::fill(std::ranges::copy(query, widened_values.begin()).out, widened_values.end(), 0);
-  sum = std::accumulate(query.begin(), query.end(), 0);
+  const int32_t sum = std::accumulate(query.begin(), query.end(), 0);
+  score_offset = sum >> 1;
+  biased_offset = score_offset - internal::kNarrowKeyBias * sum;
   step = step_code;
 }
 

@@ -77,16 +77,19 @@ class BlockWeigher {
 
   void ComputeWeights(const Distances& distances, const BlockVector<int32_t>& scores,
                       BlockVector<int16_t>& weights, NarrowBlockSummary& summary) const {
-    const auto load_distances = [&](size_t i) {
-      return (distances.max_score - LoadUnaligned<I>(&scores[i])) >> distances.shift;
+    const I max_score = BroadcastLane<I>(distances.max_score);
+    const S factor = BroadcastLane<S>(distances.factor);
+    const S offset = BroadcastLane<S>(distances.offset);
+    const auto load_distances = [&, shift = distances.shift](size_t i) {
+      return (max_score - LoadUnaligned<I>(&scores[i])) >> shift;
     };
     I masses = {};
     S maxima = {};
     CODEDLM_UNROLL for (size_t i = 0; i < kTilePositions; i += kShortCount) {
-      const S distance = MultiplyFractions(
-          PackToShorts(load_distances(i), load_distances(i + kIntCount)), S{} + distances.factor);
+      const S distance =
+          MultiplyFractions(PackToShorts(load_distances(i), load_distances(i + kIntCount)), factor);
       const S exponential =
-          ComputeShortExp2(SelectMinimum(distance + distances.offset, S{} + kMaxBlockDistance));
+          ComputeShortExp2(SelectMinimum(distance + offset, S{} + kMaxBlockDistance));
       const S weight = MultiplyFractions(exponential, LoadUnaligned<S>(&value_scales_[i]));
       StoreUnaligned(weight, &weights[i]);
       masses = AddPairProducts(exponential, S{} + 1, masses);
@@ -159,7 +162,7 @@ void RoundNarrowWeights(std::span<const BlockVector<int16_t>> relative_weights,
       const NarrowBlockSummary& summary = summaries[query * summary_stride];
       // Without a shift the weights are below 256, which the factor 1 - 2^-15 leaves unchanged.
       const S factor =
-          S{} + static_cast<int16_t>(std::min((1 << 15) >> summary.right_shift, 32767));
+          BroadcastLane<S>(static_cast<int16_t>(std::min((1 << 15) >> summary.right_shift, 32767)));
       const auto round_weights = [&](size_t i) {
         return SelectMinimum(
             MultiplyFractions(LoadUnaligned<S>(&relative_weights[query][i]), factor),
@@ -173,7 +176,7 @@ void RoundNarrowWeights(std::span<const BlockVector<int16_t>> relative_weights,
         sums += first + second;
       }
       weights[query].shift = summary.left_shift;
-      weights[query].sum = static_cast<uint32_t>(SumLanes(sums)) << summary.left_shift;
+      weights[query].bias_correction = -internal::kNarrowValueBias * SumLanes(sums);
     }
   });
 }

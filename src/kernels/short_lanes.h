@@ -1,9 +1,10 @@
 #pragma once
 
-#include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <type_traits>
+#include <utility>
 
 #include "kernels/simd.h"
 
@@ -22,6 +23,9 @@ template <size_t kBytes>
 using Shorts = Vector<int16_t, kBytes>;
 template <size_t kBytes>
 using Ints = Vector<int32_t, kBytes>;
+
+template <typename V>
+using LaneType = std::remove_cvref_t<decltype(V{}[0])>;
 
 namespace internal {
 
@@ -85,6 +89,21 @@ inline void WidenBytes(const void* source, __m128i& result) {
   result = _mm512_cvtepu8_epi16(*static_cast<const __m256i_u*>(source));
 }
 
+inline void BroadcastValue(int16_t value, __m128i& result) { result = _mm_set1_epi16(value); }
+[[CODEDLM_TARGET_AVX2]] inline void BroadcastValue(int16_t value, __m256i& result) {
+  result = _mm256_set1_epi16(value);
+}
+[[CODEDLM_TARGET_AVX512]] inline void BroadcastValue(int16_t value, __m512i& result) {
+  result = _mm512_set1_epi16(value);
+}
+inline void BroadcastValue(int32_t value, __m128i& result) { result = _mm_set1_epi32(value); }
+[[CODEDLM_TARGET_AVX2]] inline void BroadcastValue(int32_t value, __m256i& result) {
+  result = _mm256_set1_epi32(value);
+}
+[[CODEDLM_TARGET_AVX512]] inline void BroadcastValue(int32_t value, __m512i& result) {
+  result = _mm512_set1_epi32(value);
+}
+
 // AVX2 has no variable shift of 16-bit lanes, so this looks up both bytes of 2^(15 - count).
 [[CODEDLM_TARGET_AVX2]] inline void ShiftRightByLanes(const __m256i& counts, __m256i& values) {
   constexpr long long kPowers = 0x0102040810204080;
@@ -109,6 +128,19 @@ Register OrderPackedLanes(Register packed) {
 #endif
 
 }  // namespace internal
+
+// Returns `value` in each 16-bit or 32-bit lane. From `V{} + value`, g++ 12 builds a wide vector
+// lane by lane.
+template <typename V>
+V BroadcastLane(std::make_signed_t<LaneType<V>> value) {
+#if defined(__x86_64__)
+  Vector<long long, sizeof(V)> result;
+  internal::BroadcastValue(value, result);
+  return std::bit_cast<V>(result);
+#else
+  return V{} + static_cast<LaneType<V>>(value);
+#endif
+}
 
 // Returns (left * right + 2^14) >> 15. No lane of `right` is -2^15.
 template <typename S>
@@ -184,30 +216,50 @@ S ShiftRightByLanes(S values, S counts) {
   return values >> counts;
 }
 
-// Returns the result of an associative `combine`, which takes vectors, over all lanes.
-template <size_t kCount = 0, typename V>
-auto ReduceLanes(V lanes, const auto& combine) {
-  using T = std::remove_cvref_t<decltype(lanes[0])>;
-  constexpr size_t kHalf = (kCount == 0 ? sizeof(V) / sizeof(T) : kCount) / 2;
-  if constexpr (kHalf == 0) {
-    return T{lanes[0]};
+// Returns the first half of `lanes` if kIndex is 0, and the second half if it is 1.
+template <size_t kIndex, typename V>
+auto SelectHalf(V lanes) {
+  return [&]<size_t... kLane>(std::index_sequence<kLane...>) {
+    return __builtin_shufflevector(lanes, lanes, (kIndex * sizeof...(kLane) + kLane)...);
+  }
+  (std::make_index_sequence<sizeof(V) / sizeof(lanes[0]) / 2>());
+}
+
+// Returns the result of an associative `combine`, which takes vectors, over the first kCount lanes.
+template <typename V, size_t kCount = sizeof(V) / sizeof(LaneType<V>)>
+LaneType<V> ReduceLanes(V lanes, const auto& combine) {
+  if constexpr (kCount == 1) {
+    return lanes[0];
   } else if constexpr (sizeof(V) > 16) {
-    const auto halves = std::bit_cast<std::array<Vector<T, sizeof(V) / 2>, 2>>(lanes);
-    return ReduceLanes(combine(halves[0], halves[1]), combine);
+    return ReduceLanes(combine(SelectHalf<0>(lanes), SelectHalf<1>(lanes)), combine);
   } else {
-    const V others = SelectLanes<[](size_t i) { return i ^ kHalf; }>(lanes, lanes);
-    return ReduceLanes<kHalf>(combine(lanes, others), combine);
+    const V others = SelectLanes<[](size_t i) { return i ^ kCount / 2; }>(lanes, lanes);
+    return ReduceLanes<V, kCount / 2>(combine(lanes, others), combine);
   }
 }
 
 template <typename V>
-auto SumLanes(V lanes) {
+LaneType<V> SumLanes(V lanes) {
+#if defined(__aarch64__)
+  if constexpr (sizeof(lanes[0]) == sizeof(int16_t))
+    return vaddvq_s16(lanes);
+  else
+    return vaddvq_u32(std::bit_cast<uint32x4_t>(lanes));
+#else
   return ReduceLanes(lanes, [](auto left, auto right) { return left + right; });
+#endif
 }
 
 template <typename V>
-auto FindMaxLane(V lanes) {
+LaneType<V> FindMaxLane(V lanes) {
+#if defined(__aarch64__)
+  if constexpr (sizeof(lanes[0]) == sizeof(int16_t))
+    return vmaxvq_s16(lanes);
+  else
+    return vmaxvq_s32(lanes);
+#else
   return ReduceLanes(lanes, [](auto left, auto right) { return left > right ? left : right; });
+#endif
 }
 
 }  // namespace codedlm::kernels

@@ -19,6 +19,12 @@ struct TileList {
     return options.next_tile != nullptr ? options.next_tile : tiles.back();
   }
 
+  // Returns how many positions of tile `index` a product must cover.
+  size_t GetPositionCount(size_t index) const {
+    const bool is_partial = index + 1 == tiles.size() && index >= options.checksums.size();
+    return is_partial ? options.last_position_count : kTilePositions;
+  }
+
   std::span<const int8_t* const> tiles;
   size_t head_size;
   TileReadOptions options;

@@ -3,6 +3,8 @@
 
 #include <benchmark/benchmark.h>
 
+#include <algorithm>
+#include <chrono>
 #include <numeric>
 
 #include "base/random.h"
@@ -91,17 +93,21 @@ void MeasureAttention(benchmark::State& state) {
     FillRandomly<int32_t>(qkv, -2000, 4001);
     batch.QuantizeHeads(row, {}, qkv);
   }
+  std::vector<std::chrono::duration<double>> durations;
   for (size_t first = 0; state.KeepRunning(); first = (first + sealed_count + 1) % views.size()) {
     const AttentionRequest request = {0, positions.size(), positions[0],
                                       std::span(views).subspan(first, sealed_count + 1)};
+    const auto start = std::chrono::steady_clock::now();
     batch.StoreKeysAndValues(request);
     batch.Attend({&request, 1});
+    durations.emplace_back(std::chrono::steady_clock::now() - start);
   }
   state.SetBytesProcessed(state.iterations() *
                           static_cast<int64_t>(byte_count * (sealed_count + 1) / views.size()));
-  state.counters["seconds_per_row"] = {
-      static_cast<double>(positions.size()),
-      benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
+  // On a shared machine the mean depends on the core's other hardware thread.
+  std::ranges::sort(durations);
+  state.counters["row_seconds_p3"] =
+      durations[durations.size() * 3 / 100].count() / static_cast<double>(positions.size());
 }
 
 BENCHMARK(MeasureAttention)

@@ -110,6 +110,10 @@ class HeadAttention {
     return request_.first_position + task_.row_offset + row + 1 -
            GetNarrowCount() * kBlockPositions;
   }
+  // Returns how many positions of the rows' own block the last row attends to.
+  size_t CountOwnPositions() const {
+    return (request_.first_position + task_.row_offset + task_.row_count - 1) % kBlockPositions + 1;
+  }
   // Returns the index of a query's first remote score or weight. Those of 8-bit blocks come first.
   size_t GetRemoteOffset(size_t query) const {
     return GetHeadIndex(query) * (scratch_.byte_blocks.CountRemotePositions() +
@@ -138,8 +142,7 @@ class HeadAttention {
     }
     BlockList& blocks = scratch_.byte_blocks;
     const bool has_checks = std::ranges::any_of(blocks.views, &KvLayerView::is_damaged);
-    const size_t open_count =
-        CountBytePositions(task_.row_count - 1) % kBlockPositions == 0 ? 0 : 1;
+    const size_t open_count = CountOwnPositions() == kBlockPositions ? 0 : 1;
     blocks.tile_checksums.assign(has_checks ? blocks.key_tiles.size() - open_count : 0, 0);
     scratch_.narrow_blocks.tile_checksums.resize(scratch_.narrow_blocks.key_tiles.size());
   }
@@ -178,7 +181,8 @@ class HeadAttention {
     kernels::ComputeAttentionScores(
         blocks.key_tiles, head_size_, scratch_.queries,
         std::span(scratch_.scores).subspan(blocks.CountRemotePositions()), stride,
-        {blocks.tile_checksums, narrow_tiles.empty() ? blocks.value_tiles[0] : narrow_tiles[0]});
+        {blocks.tile_checksums, narrow_tiles.empty() ? blocks.value_tiles[0] : narrow_tiles[0],
+         CountOwnPositions()});
   }
 
   void WeighNarrowBlocks() {
@@ -198,6 +202,8 @@ class HeadAttention {
       const kernels::NarrowSteps& steps =
           narrow_layout_.GetNarrowSteps(blocks.views[block].scales, task_.kv_head);
       kernels::PrefetchNarrowSteps(steps, head_size_);
+      if (const auto* checksums = blocks.views[block].head_checksums)
+        __builtin_prefetch(checksums + task_.kv_head);
       if (blocks.views[block].values == nullptr) {
         CopyRemoteScores(std::exchange(remote_offset, remote_offset + kBlockPositions));
       } else {
@@ -222,7 +228,7 @@ class HeadAttention {
   void CopyRemoteScores(size_t remote_offset) {
     for (size_t query = 0; query < query_count_; ++query) {
       const int32_t* scores = &request_.remote_scores[GetRemoteOffset(query) + remote_offset];
-      const int32_t offset = scratch_.narrow_queries[query].GetScoreOffset();
+      const int32_t offset = scratch_.narrow_queries[query].score_offset;
       std::transform(scores, scores + kBlockPositions, scratch_.block_scores[query].begin(),
                      [offset](int32_t score) { return score + offset; });
     }
@@ -256,7 +262,8 @@ class HeadAttention {
         blocks.value_tiles, head_size_,
         std::span(scratch_.weights).subspan(blocks.CountRemotePositions()),
         scratch_.key_steps.size(), scratch_.sums,
-        {blocks.tile_checksums, narrow_tiles.empty() ? GetNextTaskTile() : narrow_tiles[0]});
+        {blocks.tile_checksums, narrow_tiles.empty() ? GetNextTaskTile() : narrow_tiles[0],
+         CountOwnPositions()});
   }
 
   void SumNarrowValues() {
@@ -269,7 +276,7 @@ class HeadAttention {
       kernels::RoundNarrowWeights(GetRelativeWeights(block), &scratch_.summaries[block],
                                   blocks.views.size(), scratch_.block_weights);
       for (size_t query = 0; query < query_count_; ++query) {
-        scratch_.narrow_weight_sums[query] += scratch_.block_weights[query].sum;
+        scratch_.narrow_weight_sums[query] += scratch_.block_weights[query].GetSum();
       }
       if (blocks.views[block].values == nullptr) {
         WriteRemoteWeights(std::exchange(remote_offset, remote_offset + kBlockPositions));
