@@ -6,6 +6,7 @@
 #include "kernels/overflow_multiplier.h"
 #include "kernels/packed_input.h"
 #include "kernels/panel_layout.h"
+#include "kernels/simd.h"
 
 namespace codedlm::kernels {
 
@@ -21,10 +22,10 @@ using internal::PackedInput;
 using internal::PlaneLayout;
 using internal::PrefetchBytes;
 
-// Every input group rereads this much of a panel while the next piece is prefetched.
-constexpr size_t kCacheBlockingBytes = 16384;
-// With one input group nothing is reread, and a panel is prefetched this many bytes ahead.
-constexpr size_t kPrefetchDistance = 4096;
+// Every input group rereads this many steps of a panel while the next ones are prefetched.
+constexpr size_t kCacheBlockingSteps = 64;
+// With one input group nothing is reread, and a panel is prefetched this many steps ahead.
+constexpr size_t kPrefetchSteps = 32;
 // Smaller products take less time than handing them to another thread.
 constexpr size_t kMinTaskMultiplyCount = size_t{1} << 20;
 // More tasks than threads even out threads that run at different speeds.
@@ -64,43 +65,61 @@ class Multiplication {
     const size_t strip_rows = packed_input_.GetMaxPanelCount() * kPanelRows;
     const size_t first_row = rows_.first_row + first_strip * strip_rows;
     const size_t end_row = rows_.first_row + std::min(end_strip * strip_rows, rows_.row_count);
+    // Each is shaped [input row][strip_rows].
+    const size_t size = outputs_.size() * strip_rows;
+    thread_local Buffer<int32_t> plane_products;
+    thread_local Buffer<Output> joined_products;
+    plane_products.resize(2 * size);
+    joined_products.resize(size);
+    int32_t* const low = plane_products.data();
+    int32_t* const high = layout_.high.bits > 0 ? low + size : nullptr;
+    Output* const joined = joined_products.data();
+
     for (size_t row = first_row; row < end_row; row += strip_rows) {
-      MultiplyStrip(row, std::min(strip_rows, end_row - row));
+      const size_t row_count = std::min(strip_rows, end_row - row);
+      const std::span entries = matrix_.GetPanelOverflowEntries(row, row_count);
+      PrefetchBytes(ViewBytes(entries));
+      MultiplyPlane(layout_.low, row, row_count, low, strip_rows);
+      if (high != nullptr) MultiplyPlane(layout_.high, row, row_count, high, strip_rows);
+      Output* const products = JoinPlanes(low, high, size, joined);
+      overflow_multiplier_.AddProducts(SelectColumns(entries), row, products, strip_rows);
+      StoreProducts(products, strip_rows, row - rows_.first_row, row_count);
     }
   }
 
  private:
-  void MultiplyStrip(size_t first_row, size_t row_count) const {
-    std::span<const OverflowEntry> entries = matrix_.GetPanelOverflowEntries(first_row, row_count);
-    PrefetchBytes(ViewBytes(entries));
-    const size_t input_count = outputs_.size();
-    const size_t stride = RoundUp(row_count, kPanelRows);
-    thread_local Buffer<int32_t> plane_products;
-    plane_products.resize(2 * input_count * stride);
-    int32_t* low = plane_products.data();
-    int32_t* high = low + input_count * stride;
-    MultiplyPlane(layout_.low, first_row, row_count, low, stride);
-    const bool has_high_plane = layout_.high.bits > 0;
-    if (has_high_plane) MultiplyPlane(layout_.high, first_row, row_count, high, stride);
-
-    thread_local Buffer<Output> strip_products;
-    strip_products.resize(input_count * stride);
-    Output* products = strip_products.data();
+  // `high` is null without a high plane. Returns `joined`, or `low` if that needs no change.
+  static Output* JoinPlanes(int32_t* low, const int32_t* high, size_t size, Output* joined) {
+    if constexpr (std::is_same_v<Output, int32_t>) {
+      if (high == nullptr) return low;
+    }
     RunVectorized([=] {
-      for (size_t index = 0; index < input_count * stride; ++index) {
-        const int64_t high_product = has_high_plane ? high[index] : 0;
-        products[index] =
-            static_cast<Output>(low[index] + internal::kHighPlaneScale * high_product);
+      for (size_t i = 0; i < size; ++i) {
+        const int64_t high_product = high != nullptr ? high[i] : 0;
+        joined[i] = static_cast<Output>(low[i] + internal::kHighPlaneScale * high_product);
       }
     });
-    overflow_multiplier_.AddProducts(SelectColumns(entries), first_row, products, stride);
-    RunVectorized([=, outputs = outputs_, adds = adds_, offset = first_row - rows_.first_row] {
-      using Unsigned = std::make_unsigned_t<Output>;
-      for (size_t input = 0; input < input_count; ++input) {
-        auto* output = reinterpret_cast<Unsigned*>(outputs[input] + offset);
-        for (size_t row = 0; row < row_count; ++row) {
-          output[row] =
-              (adds ? output[row] : 0) + static_cast<Unsigned>(products[input * stride + row]);
+    return joined;
+  }
+
+  void StoreProducts(const Output* products, size_t stride, size_t offset, size_t row_count) const {
+    using Unsigned = std::make_unsigned_t<Output>;
+    RunWithVectorWidth([=, outputs = outputs_, adds = adds_]<size_t kBytes>(VectorWidth<kBytes>) {
+      using Values = Vector<Unsigned, kBytes>;
+      constexpr size_t kLaneCount = kBytes / sizeof(Output);
+      size_t row = 0;
+      for (; row + kLaneCount <= row_count; row += kLaneCount) {
+        for (size_t input = 0; input < outputs.size(); ++input) {
+          Output* const output = outputs[input] + offset + row;
+          const auto values = LoadUnaligned<Values>(products + input * stride + row);
+          StoreUnaligned(adds ? values + LoadUnaligned<Values>(output) : values, output);
+        }
+      }
+      for (; row < row_count; ++row) {
+        for (size_t input = 0; input < outputs.size(); ++input) {
+          Output& output = outputs[input][offset + row];
+          output = static_cast<Output>(static_cast<Unsigned>(products[input * stride + row]) +
+                                       static_cast<Unsigned>(adds ? output : 0));
         }
       }
     });
@@ -128,16 +147,14 @@ class Multiplication {
                                 internal::GetPanelSize(columns_.first_column, plane.bits);
     const size_t step_size = internal::GetPanelSize(kStepColumns, plane.bits);
     const size_t step_count =
-        RoundUp(columns_.column_count, internal::GetBlockColumns(plane.bits)) / kStepColumns;
+        DivideRoundingUp(columns_.column_count, internal::kMaxBlockColumns) * 2 -
+        (plane.bits != 5 && (columns_.column_count - 1) % 32 < 16);
     const bool is_reread = packed_input_.GetGroupCount() > 1;
-    const size_t distance_steps = RoundUp(
-        DivideRoundingUp(step_count,
-                         DivideRoundingUp(step_count * step_size,
-                                          is_reread ? kCacheBlockingBytes : kPrefetchDistance)),
-        internal::GetBlockColumns(plane.bits) / kStepColumns);
+    const size_t distance_steps = is_reread ? kCacheBlockingSteps : kPrefetchSteps;
     const size_t blocking_steps = is_reread ? distance_steps : step_count;
     // The steps from this one prefetch the start of the next strip.
-    const size_t last_step = step_count - distance_steps;
+    const size_t last_step =
+        RoundUp(step_count - std::min(step_count, distance_steps), internal::kChunkSteps);
     for (size_t step = 0, end_step = 0; step < step_count; step = end_step) {
       end_step = step < last_step ? std::min(step + blocking_steps, last_step) : step_count;
       const size_t next_offset =
@@ -226,14 +243,14 @@ void MatrixInput::Assign(std::span<const int8_t> values, size_t column_count, Th
                        state_->packed_input.StoreRow(row, &values[row * column_count]);
                      }
                    });
-  state_->packed_input.MeasureStepRanges();
+  state_->packed_input.ClassifySteps();
   state_->overflow_multiplier.Reset();
 }
 
 void MatrixInput::AssignRows(std::span<const int8_t* const> rows, size_t column_count) {
   state_->packed_input.Reset(rows.size(), column_count);
   for (size_t row = 0; row < rows.size(); ++row) state_->packed_input.StoreRow(row, rows[row]);
-  state_->packed_input.MeasureStepRanges();
+  state_->packed_input.ClassifySteps();
   state_->overflow_multiplier.Reset();
 }
 

@@ -24,13 +24,25 @@ struct PanelRange {
   size_t steps_per_segment;  // Of kStepColumns columns, in whole blocks.
 };
 
-// Some instruction sets add products in 16-bit lanes. A pair is bytes 0 and 1, or 2 and 3, of a
-// word, and a lane has the same pair of each of a step's words. Inputs are small if the positive
-// ones sum to at most kMaxSmallInputSum, and so do the magnitudes of the negative ones.
-inline constexpr int kMaxSmallInputSum = 128;
+// Some instruction sets add products in 16-bit lanes. A lane takes bytes 0 and 1, or 2 and 3, of
+// each word. Its inputs are small, for values of `bits` bits, if the positive ones sum to at most
+// this, and so do the magnitudes of the negative ones.
+constexpr int GetMaxSmallInputSum(int bits) { return INT16_MAX / ((1 << bits) - 1); }
 
-// What is small in one step of all input rows of a micro-kernel call.
-enum class StepRange : uint8_t { kSmallLanes, kSmallPairs, kAny };
+// A call that does not start at a multiple of this many steps must have no flags set.
+inline constexpr size_t kChunkSteps = 16;
+
+// Tells over how many steps from this one the lanes of some input rows are small.
+using StepFlags = uint8_t;
+inline constexpr StepFlags kSmallStep = 1;          // One step, for 8 bits.
+inline constexpr StepFlags kSmallBlock = 2;         // Two steps, for 8 bits.
+inline constexpr StepFlags kSmallFourBitChunk = 4;  // kChunkSteps.
+inline constexpr StepFlags kSmallFiveBitChunk = 8;
+
+// Sets those of `flags` that the kernels of its instruction set read. Both arrays are shaped as in
+// MicroKernelArguments, and `step_count` is even.
+using StepClassifier = void (*)(const int8_t* input, size_t input_count, size_t step_count,
+                                StepFlags* flags);
 
 struct MicroKernelArguments {
   PanelRange panels;
@@ -43,7 +55,7 @@ struct MicroKernelArguments {
 
   // Shaped [step][input row][kStepColumns].
   const int8_t* input;
-  const StepRange* step_ranges;  // By step.
+  const StepFlags* step_flags;  // Shaped [step][input row].
   // A product over many columns takes several calls. The first has the sum of each whole input row
   // here and overwrites `output`. The others have null and add to it, modulo 2^32. Kernels that
   // need unsigned matrix values add a bias to them, and use the sums to cancel it.
@@ -61,7 +73,7 @@ inline constexpr std::array<int, 3> kPlaneBits = {4, 5, 8};
 // The micro-kernels of one instruction set.
 struct MicroKernelSet {
   static constexpr size_t kPanelCountLimit = 2;
-  static constexpr size_t kInputCountLimit = 16;
+  static constexpr size_t kInputCountLimit = 36;
 
   MicroKernel GetKernel(int plane_bits, size_t panel_count, size_t input_count) const {
     const auto format =
@@ -71,7 +83,7 @@ struct MicroKernelSet {
 
   size_t max_panel_count;
   size_t max_input_count;
-  bool uses_step_ranges;
+  StepClassifier classify_steps;  // Null if the kernels read no flags.
   std::array<std::array<std::array<MicroKernel, kInputCountLimit>, kPanelCountLimit>,
              kPlaneBits.size()>
       kernels;
@@ -80,8 +92,8 @@ struct MicroKernelSet {
 // Tabulates Kernel<plane bits, panel count, input count>::Run.
 template <template <int, size_t, size_t> typename Kernel, size_t kMaxPanelCount,
           size_t kMaxInputCount>
-constexpr MicroKernelSet MakeMicroKernelSet(bool uses_step_ranges = false) {
-  MicroKernelSet set = {kMaxPanelCount, kMaxInputCount, uses_step_ranges, {}};
+constexpr MicroKernelSet MakeMicroKernelSet(StepClassifier classify_steps = nullptr) {
+  MicroKernelSet set = {kMaxPanelCount, kMaxInputCount, classify_steps, {}};
   const auto add_kernel = [&set]<size_t kIndex>(std::index_sequence<kIndex>) {
     constexpr size_t kFormat = kIndex / kMaxInputCount / kMaxPanelCount;
     constexpr size_t kPanel = kIndex / kMaxInputCount % kMaxPanelCount;
@@ -108,7 +120,8 @@ class BlockCursor {
         lines_end_(lines_ + arguments.panels.steps_per_segment * GetPanelSize(kStepColumns, kBits)),
         panel_stride_(arguments.panels.panel_stride),
         input_(arguments.input + segment * arguments.panels.steps_per_segment * kInputStepSize),
-        step_ranges_(arguments.step_ranges + segment * arguments.panels.steps_per_segment),
+        step_flags_(arguments.step_flags +
+                    segment * arguments.panels.steps_per_segment * kInputCount),
         prefetch_address_(reinterpret_cast<uintptr_t>(arguments.prefetch_segments[segment]) +
                           arguments.prefetch_offset),
         prefetch_increment_(arguments.prefetch_increment) {}
@@ -117,10 +130,10 @@ class BlockCursor {
   void AdvanceBlock() {
     lines_ += kLineCount * kLineSize;
     input_ += kWordCount / kStepWords * kInputStepSize;
-    step_ranges_ += kWordCount / kStepWords;
+    step_flags_ += kWordCount / kStepWords * kInputCount;
   }
 
-  StepRange GetStepRange(size_t step) const { return step_ranges_[step]; }
+  StepFlags GetStepFlags() const { return *step_flags_; }
   const int8_t* GetLine(size_t panel, size_t line) const {
     return lines_ + panel * panel_stride_ + line * kLineSize;
   }
@@ -162,7 +175,7 @@ class BlockCursor {
   const int8_t* lines_end_;
   size_t panel_stride_;
   const int8_t* input_;
-  const StepRange* step_ranges_;
+  const StepFlags* step_flags_;
   uintptr_t prefetch_address_;
   size_t prefetch_increment_;
 };

@@ -103,7 +103,7 @@ struct NeonKernel {
         CODEDLM_UNROLL for (size_t word = 0; word < Cursor::kWordCount; ++word) {
           cursor.PrefetchLines(word);
         }
-        if (kBits < 8 || cursor.GetStepRange(0) == StepRange::kSmallLanes) {
+        if (kBits < 8 || (cursor.GetStepFlags() & kSmallStep) != 0) {
           AddBlock<true>(cursor, quarters);
         } else {
           AddBlock<false>(cursor, quarters);
@@ -188,8 +188,7 @@ struct NeonDotProductKernel {
 }  // namespace
 
 const MicroKernelSet& GetNeonMicroKernels() {
-  static constexpr MicroKernelSet kKernels =
-      MakeMicroKernelSet<NeonKernel, 1, 2>(/*uses_step_ranges=*/true);
+  static constexpr MicroKernelSet kKernels = MakeMicroKernelSet<NeonKernel, 1, 2>();
   return kKernels;
 }
 

@@ -30,7 +30,7 @@ class PackedInput {
   void GenerateRow(size_t row, const auto& make_step);
 
   // Optional, after the rows are stored. Lets some kernels skip work in steps with small values.
-  void MeasureStepRanges();
+  void ClassifySteps();
 
   size_t GetRowCount() const { return sums_.size(); }
   size_t GetColumnCount() const { return column_count_; }
@@ -78,9 +78,9 @@ class PackedInput {
   std::vector<Group> groups_;
   Buffer<uint32_t> group_indices_;  // By row.
   size_t prefetch_increment_ = 0;
-  Buffer<int8_t> values_;          // Shaped [group][step][row of the group][kStepColumns].
-  Buffer<int32_t> sums_;           // By row.
-  Buffer<StepRange> step_ranges_;  // Shaped [group][step].
+  Buffer<int8_t> values_;         // Shaped [group][step][row of the group][kStepColumns].
+  Buffer<int32_t> sums_;          // By row.
+  Buffer<StepFlags> step_flags_;  // Shaped [group][step][row of the group].
 };
 
 void PackedInput::GenerateRow(size_t row, const auto& make_step) {
