@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <cstring>
+#include <map>
 #include <numeric>
 #include <random>
 
@@ -142,14 +143,29 @@ Bytes PackShard(size_t row_count, size_t column_count, int value_bits, bool is_f
                              {.min_value_bits = is_five_bit_model ? 5 : 4});
 }
 
-// Cycles through copies of one matrix that fill `footprint` bytes, in ranges of 128 rows.
-void MeasureMultiply(benchmark::State& state, size_t row_count, size_t column_count,
-                     size_t footprint) {
+const Bytes& GetShard(size_t row_count, size_t column_count, int value_bits,
+                      bool is_five_bit_model) {
+  static std::map<std::tuple<size_t, size_t, int, bool>, Bytes> shards;
+  Bytes& bytes = shards[{row_count, column_count, value_bits, is_five_bit_model}];
+  if (bytes.empty()) bytes = PackShard(row_count, column_count, value_bits, is_five_bit_model);
+  return bytes;
+}
+
+struct MultiplyCase {
+  size_t row_count;
+  size_t column_count;
+  size_t block_columns;  // The columns of one call.
+  size_t footprint;      // Bytes of copies of the matrix.
+};
+
+// Cycles through the copies of one matrix, in ranges of 128 rows.
+void MeasureMultiply(benchmark::State& state, const MultiplyCase& shape) {
   constexpr size_t kRangeRowCount = 128;
-  const auto input_bits = static_cast<int>(state.range(1));
+  const auto [row_count, column_count, block_columns, footprint] = shape;
+  const auto limit = static_cast<double>(state.range(1));
   const auto input_count = static_cast<size_t>(state.range(2));
-  const Bytes bytes =
-      PackShard(row_count, column_count, static_cast<int>(state.range(0)), input_bits < 8);
+  const Bytes& bytes =
+      GetShard(row_count, column_count, static_cast<int>(state.range(0)), limit < INT8_MAX);
   std::vector<PackedMatrixView> copies;
   for (size_t offset = 0; offset + bytes.size() <= footprint; offset += bytes.size()) {
     const std::span<uint8_t> copy = GetStreamMemory().subspan(offset, bytes.size());
@@ -157,16 +173,21 @@ void MeasureMultiply(benchmark::State& state, size_t row_count, size_t column_co
     copies.push_back(*PackedMatrixView::Parse(copy));
   }
   // A rotated input is Gaussian, and its largest magnitude is about 4 deviations.
-  const double limit = (1 << (input_bits - 1)) - 1;
   const auto values = DrawGaussianValues<int8_t>(input_count * column_count, limit / 4, limit);
   MatrixInput input;
-  Buffer<int32_t> output(input_count * kRangeRowCount);
+  Buffer<int32_t> output(input_count * row_count);
+  std::vector<const int8_t*> input_rows(input_count);
+  std::vector<int32_t*> outputs(input_count);
   for (size_t index = 0; state.KeepRunning(); ++index) {
-    input.Assign(values, column_count);
-    for (size_t row = 0; row < row_count; row += kRangeRowCount) {
-      MultiplyMatrixRows(copies[index % copies.size()],
-                         {row, std::min(kRangeRowCount, row_count - row)}, input, output,
-                         kRangeRowCount);
+    for (size_t column = 0; column < column_count; column += block_columns) {
+      for (size_t i = 0; i < input_count; ++i) input_rows[i] = &values[i * column_count + column];
+      input.AssignRows(input_rows, block_columns);
+      for (size_t row = 0; row < row_count; row += kRangeRowCount) {
+        for (size_t i = 0; i < input_count; ++i) outputs[i] = &output[i * row_count + row];
+        MultiplyMatrixBlock(copies[index % copies.size()],
+                            {row, std::min(kRangeRowCount, row_count - row)},
+                            {column, block_columns}, input, outputs, /*adds=*/column > 0);
+      }
     }
   }
   ReportRate(state, "MAC", row_count * column_count * input_count);
@@ -221,27 +242,29 @@ void MeasureAttention(benchmark::State& state, bool is_value_product) {
   ReportRate(state, "bytes", kTileCount * tile_size);
 }
 
-void RegisterMultiply(std::string_view preset, size_t row_count, size_t column_count,
-                      size_t footprint) {
-  const std::string name = fmt::format("Multiply/{}/{}x{}", preset, row_count, column_count);
-  const std::vector<int64_t> input_counts = {1, 4, 8, 16, 32, 128};
-  benchmark::RegisterBenchmark(name.c_str(), MeasureMultiply, row_count, column_count, footprint)
-      ->ArgNames({"bits", "input_bits", "inputs"})
-      ->ArgsProduct({{5, 8}, {6, 7}, input_counts})
-      ->ArgsProduct({{4, 8, 12}, {8}, input_counts});
+void RegisterMultiply(std::string_view preset, const MultiplyCase& shape, int64_t input_limit) {
+  std::string name = fmt::format("Multiply/{}/{}x{}", preset, shape.row_count, shape.column_count);
+  if (shape.block_columns < shape.column_count) name += "/blocks";
+  const std::vector<int64_t> input_counts = {1, 4, 8, 12, 13, 17, 32, 128};
+  benchmark::RegisterBenchmark(name.c_str(), MeasureMultiply, shape)
+      ->ArgNames({"bits", "limit", "inputs"})
+      ->ArgsProduct({{5, 8}, {input_limit}, input_counts})
+      ->ArgsProduct({{4, 8, 12}, {INT8_MAX}, input_counts});
 }
 
 [[maybe_unused]] const bool kIsRegistered = [] {
   // The shards of the presets at k = 8. All of a device's `small` shards take 14 MB.
   constexpr size_t kSmallFootprint = size_t{14} << 20;
-  RegisterMultiply("13b", 896, 5120, kStreamSize);
-  RegisterMultiply("13b", 640, 5120, kStreamSize);
-  RegisterMultiply("13b", 4096, 5120, kStreamSize);
-  RegisterMultiply("13b", 640, 16384, kStreamSize);
-  RegisterMultiply("small", 96, 512, kSmallFootprint);
-  RegisterMultiply("small", 64, 512, kSmallFootprint);
-  RegisterMultiply("small", 384, 512, kSmallFootprint);
-  RegisterMultiply("small", 64, 1536, kSmallFootprint);
+  for (const size_t row_count : {640, 896, 4096}) {
+    RegisterMultiply("13b", {row_count, 5120, 5120, kStreamSize}, 29);
+  }
+  for (const size_t block_columns : {16384, 1024}) {
+    RegisterMultiply("13b", {640, 16384, block_columns, kStreamSize}, 55);
+  }
+  for (const size_t row_count : {64, 96, 384}) {
+    RegisterMultiply("small", {row_count, 512, 512, kSmallFootprint}, 29);
+  }
+  RegisterMultiply("small", {64, 1536, 1536, kSmallFootprint}, 55);
   for (const bool is_unpacking : {false, true}) {
     benchmark::RegisterBenchmark(is_unpacking ? "Unpack" : "Pack", MeasurePacking, is_unpacking)
         ->ArgName("bits")

@@ -10,22 +10,17 @@
 
 namespace codedlm::kernels {
 
-struct internal::MatrixInputState {
-  PackedInput packed_input;
-  OverflowMultiplier overflow_multiplier{packed_input};
-};
-
 namespace {
 
 using internal::kStepColumns;
 using internal::PackedInput;
 using internal::PlaneLayout;
-using internal::PrefetchBytes;
 
-// Every input group rereads this many steps of a panel while the next ones are prefetched.
-constexpr size_t kCacheBlockingSteps = 64;
-// With one input group nothing is reread, and a panel is prefetched this many steps ahead.
-constexpr size_t kPrefetchSteps = 32;
+// The products of this many matrix rows are collected, and then completed and stored together.
+constexpr size_t kBatchRows = internal::OverflowMultiplier::kMaxRowCount;
+// A strip of one panel is prefetched this many steps ahead, and one of two panels half as many.
+// Kernels that read it several times do so for that many steps, while those are in the L1 cache.
+constexpr size_t kPrefetchSteps = 64;
 // Smaller products take less time than handing them to another thread.
 constexpr size_t kMinTaskMultiplyCount = size_t{1} << 20;
 // More tasks than threads even out threads that run at different speeds.
@@ -42,8 +37,8 @@ class Multiplication {
         rows_(rows),
         columns_(columns),
         layout_(matrix.GetRowCount(), matrix.GetColumnCount(), matrix.GetValueBits()),
-        packed_input_(input.GetState().packed_input),
-        overflow_multiplier_(input.GetState().overflow_multiplier),
+        packed_input_(input.GetPackedInput()),
+        overflow_multiplier_(matrix, columns, packed_input_),
         outputs_(outputs),
         adds_(adds) {
     CODEDLM_CHECK(rows.first_row % kPanelRows == 0 &&
@@ -65,96 +60,80 @@ class Multiplication {
     const size_t strip_rows = packed_input_.GetMaxPanelCount() * kPanelRows;
     const size_t first_row = rows_.first_row + first_strip * strip_rows;
     const size_t end_row = rows_.first_row + std::min(end_strip * strip_rows, rows_.row_count);
-    // Each is shaped [input row][strip_rows].
-    const size_t size = outputs_.size() * strip_rows;
+    // Each is shaped [input row][kBatchRows].
+    const size_t size = outputs_.size() * kBatchRows;
     thread_local Buffer<int32_t> plane_products;
     thread_local Buffer<Output> joined_products;
     plane_products.resize(2 * size);
     joined_products.resize(size);
     int32_t* const low = plane_products.data();
     int32_t* const high = layout_.high.bits > 0 ? low + size : nullptr;
-    Output* const joined = joined_products.data();
 
-    for (size_t row = first_row; row < end_row; row += strip_rows) {
-      const size_t row_count = std::min(strip_rows, end_row - row);
-      const std::span entries = matrix_.GetPanelOverflowEntries(row, row_count);
-      PrefetchBytes(ViewBytes(entries));
-      MultiplyPlane(layout_.low, row, row_count, low, strip_rows);
-      if (high != nullptr) MultiplyPlane(layout_.high, row, row_count, high, strip_rows);
-      Output* const products = JoinPlanes(low, high, size, joined);
-      overflow_multiplier_.AddProducts(SelectColumns(entries), row, products, strip_rows);
-      StoreProducts(products, strip_rows, row - rows_.first_row, row_count);
+    for (size_t row = first_row; row < end_row; row += kBatchRows) {
+      const size_t row_count = std::min(kBatchRows, end_row - row);
+      overflow_multiplier_.PrefetchEntries({row, row_count});
+      for (size_t offset = 0; offset < row_count; offset += strip_rows) {
+        const RowRange strip = {row + offset, std::min(strip_rows, row_count - offset)};
+        MultiplyPlane(layout_.low, strip, low + offset);
+        if (high != nullptr) MultiplyPlane(layout_.high, strip, high + offset);
+      }
+      Output* const products = JoinPlanes(low, high, row_count, joined_products.data());
+      overflow_multiplier_.AddProducts({row, row_count}, products);
+      StoreProducts(products, row - rows_.first_row, row_count);
     }
   }
 
  private:
   // `high` is null without a high plane. Returns `joined`, or `low` if that needs no change.
-  static Output* JoinPlanes(int32_t* low, const int32_t* high, size_t size, Output* joined) {
+  Output* JoinPlanes(int32_t* low, const int32_t* high, size_t row_count, Output* joined) const {
     if constexpr (std::is_same_v<Output, int32_t>) {
       if (high == nullptr) return low;
     }
-    RunVectorized([=] {
-      for (size_t i = 0; i < size; ++i) {
-        const int64_t high_product = high != nullptr ? high[i] : 0;
-        joined[i] = static_cast<Output>(low[i] + internal::kHighPlaneScale * high_product);
+    RunVectorized([=, size = outputs_.size() * kBatchRows] {
+      for (size_t begin = 0; begin < size; begin += kBatchRows) {
+        for (size_t i = begin; i < begin + RoundUp(row_count, kPanelRows); ++i) {
+          const int64_t high_product = high != nullptr ? high[i] : 0;
+          joined[i] = static_cast<Output>(low[i] + internal::kHighPlaneScale * high_product);
+        }
       }
     });
     return joined;
   }
 
-  void StoreProducts(const Output* products, size_t stride, size_t offset, size_t row_count) const {
+  void StoreProducts(const Output* products, size_t offset, size_t row_count) const {
     using Unsigned = std::make_unsigned_t<Output>;
     RunWithVectorWidth([=, outputs = outputs_, adds = adds_]<size_t kBytes>(VectorWidth<kBytes>) {
-      using Values = Vector<Unsigned, kBytes>;
-      constexpr size_t kLaneCount = kBytes / sizeof(Output);
-      size_t row = 0;
-      for (; row + kLaneCount <= row_count; row += kLaneCount) {
-        for (size_t input = 0; input < outputs.size(); ++input) {
-          Output* const output = outputs[input] + offset + row;
-          const auto values = LoadUnaligned<Values>(products + input * stride + row);
-          StoreUnaligned(adds ? values + LoadUnaligned<Values>(output) : values, output);
+      for (size_t input = 0; input < outputs.size(); ++input) {
+        const Output* const source = products + input * kBatchRows;
+        Output* const destination = outputs[input] + offset;
+        const auto store_values = [=]<typename Values>(size_t row) {
+          Values values = LoadUnaligned<Values>(source + row);
+          if (adds) values += LoadUnaligned<Values>(destination + row);
+          StoreUnaligned(values, destination + row);
+        };
+        size_t row = 0;
+        for (; row + kPanelRows <= row_count; row += kPanelRows) {
+          CODEDLM_UNROLL for (size_t i = 0; i < kPanelRows; i += kBytes / sizeof(Output)) {
+            store_values.template operator()<Vector<Unsigned, kBytes>>(row + i);
+          }
         }
-      }
-      for (; row < row_count; ++row) {
-        for (size_t input = 0; input < outputs.size(); ++input) {
-          Output& output = outputs[input][offset + row];
-          output = static_cast<Output>(static_cast<Unsigned>(products[input * stride + row]) +
-                                       static_cast<Unsigned>(adds ? output : 0));
-        }
+        for (; row < row_count; ++row) store_values.template operator()<Unsigned>(row);
       }
     });
   }
 
-  // Returns the entries that lie in columns_, with columns counted from its start.
-  std::span<const OverflowEntry> SelectColumns(std::span<const OverflowEntry> entries) const {
-    if (columns_.column_count == matrix_.GetColumnCount()) return entries;
-    thread_local Buffer<OverflowEntry> selected;
-    selected.resize(entries.size());
-    size_t count = 0;
-    for (OverflowEntry entry : entries) {
-      entry.column -= static_cast<uint32_t>(columns_.first_column);
-      selected[count] = entry;
-      count += entry.column < columns_.column_count ? 1 : 0;
-    }
-    return std::span(selected).first(count);
-  }
-
-  void MultiplyPlane(const PlaneLayout& plane, size_t first_row, size_t row_count, int32_t* output,
-                     size_t output_stride) const {
+  void MultiplyPlane(const PlaneLayout& plane, RowRange strip, int32_t* output) const {
     const auto* segment = reinterpret_cast<const int8_t*>(matrix_.GetBytes().data());
-    const size_t panel_count = DivideRoundingUp(row_count, kPanelRows);
-    const size_t strip_offset = plane.offset + first_row / kPanelRows * plane.panel_size +
+    const size_t panel_count = DivideRoundingUp(strip.row_count, kPanelRows);
+    const size_t strip_offset = plane.offset + strip.first_row / kPanelRows * plane.panel_size +
                                 internal::GetPanelSize(columns_.first_column, plane.bits);
     const size_t step_size = internal::GetPanelSize(kStepColumns, plane.bits);
     const size_t step_count =
-        DivideRoundingUp(columns_.column_count, internal::kMaxBlockColumns) * 2 -
-        (plane.bits != 5 && (columns_.column_count - 1) % 32 < 16);
-    const bool is_reread = packed_input_.GetGroupCount() > 1;
-    const size_t distance_steps = is_reread ? kCacheBlockingSteps : kPrefetchSteps;
-    const size_t blocking_steps = is_reread ? distance_steps : step_count;
+        RoundUp(columns_.column_count, internal::GetBlockColumns(plane.bits)) / kStepColumns;
+    const size_t distance_steps = kPrefetchSteps >> (packed_input_.GetMaxPanelCount() - 1);
+    const size_t blocking_steps = packed_input_.RereadsPanels() ? distance_steps : step_count;
     // The steps from this one prefetch the start of the next strip.
-    const size_t last_step =
-        RoundUp(step_count - std::min(step_count, distance_steps), internal::kChunkSteps);
+    const size_t last_step = step_count - std::min(step_count, distance_steps);
     for (size_t step = 0, end_step = 0; step < step_count; step = end_step) {
       end_step = step < last_step ? std::min(step + blocking_steps, last_step) : step_count;
       const size_t next_offset =
@@ -168,7 +147,7 @@ class Multiplication {
                                     .first_step = step,
                                     .next_segments = &segment,
                                     .next_offset = strip_offset + next_offset},
-                                   output, output_stride);
+                                   output, kBatchRows);
     }
   }
 
@@ -177,7 +156,7 @@ class Multiplication {
   ColumnRange columns_;
   internal::MatrixLayout layout_;
   const PackedInput& packed_input_;
-  const internal::OverflowMultiplier& overflow_multiplier_;
+  internal::OverflowMultiplier overflow_multiplier_;
   std::span<Output* const> outputs_;
   bool adds_;
 };
@@ -227,7 +206,7 @@ void MultiplyMatrixInto(const PackedMatrixView& matrix, RowRange rows,
 
 }  // namespace
 
-MatrixInput::MatrixInput() : state_(std::make_unique<internal::MatrixInputState>()) {}
+MatrixInput::MatrixInput() : packed_input_(std::make_unique<PackedInput>()) {}
 MatrixInput::MatrixInput(MatrixInput&&) noexcept = default;
 MatrixInput& MatrixInput::operator=(MatrixInput&&) noexcept = default;
 MatrixInput::~MatrixInput() = default;
@@ -235,27 +214,25 @@ MatrixInput::~MatrixInput() = default;
 void MatrixInput::Assign(std::span<const int8_t> values, size_t column_count, ThreadPool* pool) {
   const size_t row_count = values.size() / column_count;
   CODEDLM_CHECK(values.size() == row_count * column_count);
-  state_->packed_input.Reset(row_count, column_count);
+  packed_input_->Reset(row_count, column_count);
   constexpr size_t kMinTaskInputSize = size_t{1} << 17;
   SplitOverThreads(pool, row_count, values.size() / kMinTaskInputSize,
                    [&](size_t begin, size_t end) {
                      for (size_t row = begin; row < end; ++row) {
-                       state_->packed_input.StoreRow(row, &values[row * column_count]);
+                       packed_input_->StoreRow(row, &values[row * column_count]);
                      }
                    });
-  state_->packed_input.ClassifySteps();
-  state_->overflow_multiplier.Reset();
+  packed_input_->ClassifySteps();
 }
 
 void MatrixInput::AssignRows(std::span<const int8_t* const> rows, size_t column_count) {
-  state_->packed_input.Reset(rows.size(), column_count);
-  for (size_t row = 0; row < rows.size(); ++row) state_->packed_input.StoreRow(row, rows[row]);
-  state_->packed_input.ClassifySteps();
-  state_->overflow_multiplier.Reset();
+  packed_input_->Reset(rows.size(), column_count);
+  for (size_t row = 0; row < rows.size(); ++row) packed_input_->StoreRow(row, rows[row]);
+  packed_input_->ClassifySteps();
 }
 
-size_t MatrixInput::GetRowCount() const { return state_->packed_input.GetRowCount(); }
-size_t MatrixInput::GetColumnCount() const { return state_->packed_input.GetColumnCount(); }
+size_t MatrixInput::GetRowCount() const { return packed_input_->GetRowCount(); }
+size_t MatrixInput::GetColumnCount() const { return packed_input_->GetColumnCount(); }
 
 void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
                         std::span<int32_t> output, size_t output_stride) {

@@ -47,7 +47,7 @@ void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows,
                         size_t output_stride, ThreadPool* pool = nullptr);
 
 namespace internal {
-struct MatrixInputState;
+class PackedInput;
 }
 
 // Input rows that are packed once, for any number of products. Keeps its memory from one Assign to
@@ -66,10 +66,10 @@ class MatrixInput {
 
   size_t GetRowCount() const;
   size_t GetColumnCount() const;
-  const internal::MatrixInputState& GetState() const { return *state_; }
+  const internal::PackedInput& GetPackedInput() const { return *packed_input_; }
 
  private:
-  std::unique_ptr<internal::MatrixInputState> state_;
+  std::unique_ptr<internal::PackedInput> packed_input_;
 };
 
 // As above, on the calling thread. The cost of a call does not depend on the matrix's other rows.

@@ -102,7 +102,7 @@ CODEDLM_INSTANTIATE_FOR_INSTRUCTION_SETS(MatrixMultiplyTest);
 
 TEST_P(MatrixMultiplyTest, HandlesEveryInputCount) {
   for (const ValueRange& range : kValueRanges) {
-    for (size_t input_count = 0; input_count <= 33; ++input_count) {
+    for (size_t input_count = 0; input_count <= 38; ++input_count) {
       ExpectExactRandomProduct(48, 80, input_count, range);
     }
   }
@@ -128,20 +128,43 @@ TEST_P(MatrixMultiplyTest, IsExactAtExtremeValuesAndMaximumWidth) {
   }
 }
 
-// A magnitude of 16 is the last with small lanes, and 64 the last with small pairs.
+// With 8-bit values, 16 is the last magnitude of small AVX2 lanes, 63 of small NEON lanes, and 64
+// of small pairs.
 TEST_P(MatrixMultiplyTest, IsExactAtTheLimitsOfNarrowInputs) {
   constexpr size_t kColumnCount = 300;
   for (const ValueRange& range : kValueRanges) {
     auto values = DrawValues<int32_t>(20 * kColumnCount, range.min_value, range.max_value);
     std::fill_n(values.begin(), kColumnCount, range.min_value);
     std::fill_n(values.begin() + kColumnCount, kColumnCount, range.max_value);
-    for (const int magnitude : {1, 16, 17, 32, 64, 65, 67}) {
+    for (const int magnitude : {1, 8, 9, 16, 17, 32, 63, 64, 65, 67}) {
       for (const size_t input_count : {1, 2, 9, 17}) {
         for (const int sign : {-1, 1}) {
           auto input = DrawValues<int8_t>(input_count * kColumnCount, 1 - magnitude, magnitude - 1);
           std::fill_n(input.rbegin(), kColumnCount, sign * magnitude);
           ExpectExactProduct(values, kColumnCount, range.value_bits, input);
         }
+      }
+    }
+  }
+}
+
+// The matrix has only extreme values. One input row has a random magnitude and sign in each step,
+// so the runs of 16-bit sums end at all distances from an overflow.
+TEST_P(MatrixMultiplyTest, IsExactForRunsOfAnyLength) {
+  constexpr size_t kColumnCount = 2400;
+  for (const ValueRange& range : std::span(kValueRanges).first(3)) {
+    std::vector<int32_t> values(2 * kColumnCount, range.max_value);
+    std::fill_n(values.begin(), kColumnCount, range.min_value);
+    for (size_t input_count = 1; input_count <= 20; ++input_count) {
+      for (const int magnitude : {2, 6, 20, 70, 127}) {
+        std::vector<int8_t> input(input_count * kColumnCount);
+        int8_t* row = &input[DrawValues<int32_t>(1, 0, 999)[0] % input_count * kColumnCount];
+        const int min_value = input_count % 3 == 0 ? 0 : -magnitude;
+        const int max_value = input_count % 3 == 1 ? 0 : magnitude;
+        for (const int8_t value : DrawValues<int8_t>(kColumnCount / 8, min_value, max_value)) {
+          row = std::fill_n(row, 8, value);
+        }
+        ExpectExactProduct(values, kColumnCount, range.value_bits, input);
       }
     }
   }
@@ -196,10 +219,18 @@ TEST_P(MatrixMultiplyTest, AddsOverflowEntries) {
     values[1] = range.min_value - 1;
     values[5000] = range.max_value + 1;
     values.back() = -kMaxMatrixMagnitude;
-    for (const size_t input_count : {1, 3, 4, 16, 17, 35}) {
+    for (const size_t input_count : {1, 3, 4, 18, 19, 37}) {
       ExpectExactProduct(values, kColumnCount, range.value_bits,
                          DrawValues<int8_t>(input_count * kColumnCount, -128, 127));
     }
+  }
+}
+
+TEST_P(MatrixMultiplyTest, AddsOverflowEntriesOfEveryColumnBlock) {
+  for (const size_t column_count : {3072, 5000}) {
+    auto values = DrawValues<int32_t>(150 * column_count, -16, 15);
+    for (size_t i = 0; i < values.size(); i += 331) values[i] = static_cast<int32_t>(i % 201) - 100;
+    ExpectExactProduct(values, column_count, 5, DrawValues<int8_t>(2 * column_count, -128, 127));
   }
 }
 

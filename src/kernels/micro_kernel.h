@@ -24,38 +24,35 @@ struct PanelRange {
   size_t steps_per_segment;  // Of kStepColumns columns, in whole blocks.
 };
 
-// Some instruction sets add products in 16-bit lanes. A lane takes bytes 0 and 1, or 2 and 3, of
-// each word. Its inputs are small, for values of `bits` bits, if the positive ones sum to at most
-// this, and so do the magnitudes of the negative ones.
-constexpr int GetMaxSmallInputSum(int bits) { return INT16_MAX / ((1 << bits) - 1); }
-
-// A call that does not start at a multiple of this many steps must have no flags set.
-inline constexpr size_t kChunkSteps = 16;
-
-// Tells over how many steps from this one the lanes of some input rows are small.
+// Some instruction sets add products in 16-bit lanes. The flags of a step tell which additions
+// cannot overflow them, for all input rows of a micro-kernel call. 0 is always correct.
 using StepFlags = uint8_t;
-inline constexpr StepFlags kSmallStep = 1;          // One step, for 8 bits.
-inline constexpr StepFlags kSmallBlock = 2;         // Two steps, for 8 bits.
-inline constexpr StepFlags kSmallFourBitChunk = 4;  // kChunkSteps.
-inline constexpr StepFlags kSmallFiveBitChunk = 8;
+// The step's products with 8-bit values.
+inline constexpr StepFlags kIsSmallStep = 1;
+// Those and the products of the steps before it, back to the last one without this flag.
+inline constexpr StepFlags kContinuesByteRun = 2;
+// The same with 4-bit or 5-bit values.
+inline constexpr StepFlags kContinuesNarrowRun = 4;
+// Only the products of 8-bit values with two adjacent columns.
+inline constexpr StepFlags kHasSmallPairs = 8;
 
-// Sets those of `flags` that the kernels of its instruction set read. Both arrays are shaped as in
-// MicroKernelArguments, and `step_count` is even.
-using StepClassifier = void (*)(const int8_t* input, size_t input_count, size_t step_count,
-                                StepFlags* flags);
+// Sets the flags of each step of `input`, which is shaped as in MicroKernelArguments. It may read
+// kLineSize bytes beyond the last step.
+using StepClassifier = void (*)(const int8_t* input, size_t input_count,
+                                std::span<StepFlags> flags);
 
 struct MicroKernelArguments {
   PanelRange panels;
 
-  // For every line that a kernel reads from `panels`, it prefetches one address and advances that
-  // by prefetch_increment, starting in the same panel of the same segment of this list.
+  // For every line of `panels`, a kernel prefetches prefetch_increment more bytes, at most a line.
+  // It starts in the same panel of the same segment of this list.
   const int8_t* const* prefetch_segments;
   size_t prefetch_offset;
   size_t prefetch_increment;
 
   // Shaped [step][input row][kStepColumns].
   const int8_t* input;
-  const StepFlags* step_flags;  // Shaped [step][input row].
+  const StepFlags* step_flags;  // By step.
   // A product over many columns takes several calls. The first has the sum of each whole input row
   // here and overwrites `output`. The others have null and add to it, modulo 2^32. Kernels that
   // need unsigned matrix values add a bias to them, and use the sums to cancel it.
@@ -73,7 +70,7 @@ inline constexpr std::array<int, 3> kPlaneBits = {4, 5, 8};
 // The micro-kernels of one instruction set.
 struct MicroKernelSet {
   static constexpr size_t kPanelCountLimit = 2;
-  static constexpr size_t kInputCountLimit = 36;
+  static constexpr size_t kInputCountLimit = 18;
 
   MicroKernel GetKernel(int plane_bits, size_t panel_count, size_t input_count) const {
     const auto format =
@@ -83,7 +80,8 @@ struct MicroKernelSet {
 
   size_t max_panel_count;
   size_t max_input_count;
-  StepClassifier classify_steps;  // Null if the kernels read no flags.
+  size_t max_single_pass_input_count;  // With more, a kernel reads its panels several times.
+  StepClassifier classify_steps;       // Null if the kernels read no flags.
   std::array<std::array<std::array<MicroKernel, kInputCountLimit>, kPanelCountLimit>,
              kPlaneBits.size()>
       kernels;
@@ -92,8 +90,10 @@ struct MicroKernelSet {
 // Tabulates Kernel<plane bits, panel count, input count>::Run.
 template <template <int, size_t, size_t> typename Kernel, size_t kMaxPanelCount,
           size_t kMaxInputCount>
-constexpr MicroKernelSet MakeMicroKernelSet(StepClassifier classify_steps = nullptr) {
-  MicroKernelSet set = {kMaxPanelCount, kMaxInputCount, classify_steps, {}};
+constexpr MicroKernelSet MakeMicroKernelSet(StepClassifier classify_steps = nullptr,
+                                            size_t max_single_pass_input_count = kMaxInputCount) {
+  MicroKernelSet set = {
+      kMaxPanelCount, kMaxInputCount, max_single_pass_input_count, classify_steps, {}};
   const auto add_kernel = [&set]<size_t kIndex>(std::index_sequence<kIndex>) {
     constexpr size_t kFormat = kIndex / kMaxInputCount / kMaxPanelCount;
     constexpr size_t kPanel = kIndex / kMaxInputCount % kMaxPanelCount;
@@ -108,32 +108,39 @@ constexpr MicroKernelSet MakeMicroKernelSet(StepClassifier classify_steps = null
   return set;
 }
 
-// Walks a micro-kernel through its blocks, and issues their prefetches.
-template <int kBits, size_t kPanelCount, size_t kInputCount>
+// Walks a micro-kernel through its blocks, and issues their prefetches. With several passes, each
+// has an equal part of every line, and of the prefetches.
+template <int kBits, size_t kPanelCount, size_t kInputCount, size_t kPassCount = 1>
 class BlockCursor {
  public:
   static constexpr size_t kWordCount = GetBlockColumns(kBits) / kWordSize;
   static constexpr size_t kLineCount = GetPanelSize(GetBlockColumns(kBits), kBits) / kLineSize;
 
-  BlockCursor(const MicroKernelArguments& arguments, size_t segment)
-      : lines_(arguments.panels.segments[segment] + arguments.panels.offset),
+  BlockCursor(const MicroKernelArguments& arguments, size_t segment, size_t pass = 0)
+      : lines_(arguments.panels.segments[segment] + arguments.panels.offset +
+               pass * kLineSize / kPassCount),
         lines_end_(lines_ + arguments.panels.steps_per_segment * GetPanelSize(kStepColumns, kBits)),
         panel_stride_(arguments.panels.panel_stride),
         input_(arguments.input + segment * arguments.panels.steps_per_segment * kInputStepSize),
-        step_flags_(arguments.step_flags +
-                    segment * arguments.panels.steps_per_segment * kInputCount),
+        step_flags_(arguments.step_flags + segment * arguments.panels.steps_per_segment),
         prefetch_address_(reinterpret_cast<uintptr_t>(arguments.prefetch_segments[segment]) +
                           arguments.prefetch_offset),
-        prefetch_increment_(arguments.prefetch_increment) {}
+        prefetch_increment_(
+            DivideRoundingUp(arguments.prefetch_increment * kLineCount, kPassCount)) {
+    prefetch_address_ +=
+        pass * arguments.panels.steps_per_segment / (kWordCount / kStepWords) * prefetch_increment_;
+  }
 
   bool IsValid() const { return lines_ != lines_end_; }
+  bool IsLastBlock() const { return lines_ + kLineCount * kLineSize == lines_end_; }
   void AdvanceBlock() {
     lines_ += kLineCount * kLineSize;
     input_ += kWordCount / kStepWords * kInputStepSize;
-    step_flags_ += kWordCount / kStepWords * kInputCount;
+    step_flags_ += kWordCount / kStepWords;
+    prefetch_address_ += prefetch_increment_;
   }
 
-  StepFlags GetStepFlags() const { return *step_flags_; }
+  StepFlags GetStepFlags(size_t step) const { return step_flags_[step]; }
   const int8_t* GetLine(size_t panel, size_t line) const {
     return lines_ + panel * panel_stride_ + line * kLineSize;
   }
@@ -151,20 +158,18 @@ class BlockCursor {
   // outside any object. With kIsStaged that prefetch stops at the L2 cache, which allows more
   // misses at once, and a second one brings a line to the L1 cache shortly before its use.
   template <bool kIsStaged = false>
-  void PrefetchLines(size_t word) {
-#if defined(__x86_64__)
+  void PrefetchLines(size_t word) const {
     // This kernel does little more than read, so the hardware's own prefetching is faster.
-    if (kBits == 8 && kInputCount == 1) return;
-#endif
-    if (word * kLineCount % kWordCount >= kLineCount) return;
+    if (kIsStaged && kBits == 8 && kInputCount == 1) return;
+    const size_t line = word * kLineCount / kWordCount;
+    if (word * kLineCount % kWordCount >= kLineCount || line * kPassCount >= kLineCount) return;
     for (size_t panel = 0; panel < kPanelCount; ++panel) {
-      __builtin_prefetch(reinterpret_cast<const void*>(prefetch_address_ + panel * panel_stride_),
-                         0, kIsStaged ? 2 : 3);
+      const uintptr_t address = prefetch_address_ + panel * panel_stride_ + line * kLineSize;
+      __builtin_prefetch(reinterpret_cast<const void*>(address), 0, kIsStaged ? 2 : 3);
       if (!kIsStaged) continue;
-      const auto line = reinterpret_cast<uintptr_t>(GetLine(panel, word * kLineCount / kWordCount));
-      __builtin_prefetch(reinterpret_cast<const void*>(line + kStagedPrefetchDistance));
+      const auto next_use = reinterpret_cast<uintptr_t>(GetLine(panel, line));
+      __builtin_prefetch(reinterpret_cast<const void*>(next_use + kStagedPrefetchDistance));
     }
-    prefetch_address_ += prefetch_increment_;
   }
 
  private:
@@ -180,11 +185,13 @@ class BlockCursor {
   size_t prefetch_increment_;
 };
 
+inline void PrefetchLine(const void* address) {
+  __builtin_prefetch(address);
+  asm volatile("");  // g++ deletes a call whose only effect is a prefetch.
+}
+
 inline void PrefetchBytes(ByteView bytes) {
-  for (size_t offset = 0; offset < bytes.size(); offset += kLineSize) {
-    __builtin_prefetch(&bytes[offset]);
-    asm volatile("");  // g++ deletes a call whose only effect is a prefetch.
-  }
+  for (size_t offset = 0; offset < bytes.size(); offset += kLineSize) PrefetchLine(&bytes[offset]);
 }
 
 // Returns what cancels a bias of 2^(kBits - 1) on every matrix value, modulo 2^32.

@@ -6,16 +6,14 @@
 #include "kernels/micro_kernel.h"
 
 // VPMADDUBSW multiplies unsigned by signed bytes and saturates the sum of each pair at 16 bits, so
-// matrix values get a bias of 2^(kBits - 1). Products are added in 16-bit lanes for as long as the
-// input's StepFlags show that no lane can overflow:
+// matrix values get a bias of 2^(kBits - 1). A 16-bit lane takes bytes 0 and 1, or 2 and 3, of each
+// word. A run is consecutive steps whose products share the lanes, which are widened at its end.
+// ClassifySteps ends a run before any lane could overflow. With 8-bit values even one step can be
+// too large. Then each pair of products is widened at once, or if a pair could saturate, each
+// nibble of the values is multiplied separately.
 //
-//   value bits   if the inputs are small   otherwise
-//   4            a chunk                   a block
-//   5            a chunk                   a step
-//   8            a block, or else a step   a step, once for each nibble of the values
-//
-// The registers hold the lanes of one subgroup of input rows. The first subgroup also stores the
-// biased values of a chunk as bytes, and the others read those from the L1 cache.
+// The values of a step stay in registers and the sums in the L1 cache, so that all input rows share
+// the cost of extracting the values.
 
 namespace codedlm::kernels::internal {
 namespace {
@@ -24,371 +22,285 @@ namespace {
 using Vector [[gnu::vector_size(32)]] = long long;
 // One word of a panel's rows, or their sums. Each vector holds half of the rows.
 using Halves = std::array<Vector, 2>;
+using StepValues = std::array<Halves, kStepWords>;
 
-constexpr size_t kMaxSubgroupRows = 6;
-constexpr size_t kBlockSteps = kMaxBlockColumns / kStepColumns;
-constexpr size_t kBlockWords = kBlockSteps * kStepWords;
+constexpr size_t kMaxInputCount = 18;
 
-constexpr size_t CountSubgroups(size_t input_count) {
-  return DivideRoundingUp(input_count, kMaxSubgroupRows);
-}
-// The first subgroup is the smallest, because it also needs registers for its masks.
-constexpr size_t GetSubgroupStart(size_t input_count, size_t subgroup) {
-  return input_count * subgroup / CountSubgroups(input_count);
-}
-
-struct Constants {
-  std::array<Vector, 32> bytes;  // Vector i repeats the byte i.
-  Vector nibble_biases;
-  Vector byte_biases;
-  std::array<Vector, 2> nibble_factors;  // 1 and 16, in 16-bit lanes.
+template <size_t kInputCount>
+struct Accumulators {
+  std::array<Halves, kInputCount> lanes;  // 16 bits; valid only within a run.
+  std::array<Halves, kInputCount> sums;   // 32 bits.
 };
 
-constexpr Vector RepeatHalfword(uint16_t value) {
-  return Vector{} + static_cast<long long>(value * 0x0001000100010001ULL);
+// Adds the products of one step to the lanes. With kEndsRun it adds `factor` times the lanes to the
+// sums. With intrinsics, g++ 12 reorders the additions, and copies and spills the products.
+template <bool kStartsRun, bool kEndsRun, size_t kInputCount>
+[[CODEDLM_TARGET_AVX2]] void AddProducts(const StepValues& values, const int8_t* input,
+                                         Vector factor, Accumulators<kInputCount>& accumulators) {
+  Halves lanes;
+  Halves products;
+  asm volatile(
+      R"(
+      .set .Linput, 0
+      .rept %c[input_count]
+        vbroadcastss .Linput * 16(%[input]), %[lanes1]
+        vpmaddubsw %[lanes1], %[values00], %[lanes0]
+        vpmaddubsw %[lanes1], %[values01], %[lanes1]
+        vbroadcastss .Linput * 16 + 4(%[input]), %[products1]
+        vpmaddubsw %[products1], %[values10], %[products0]
+        vpmaddubsw %[products1], %[values11], %[products1]
+        vpaddw %[products0], %[lanes0], %[lanes0]
+        vpaddw %[products1], %[lanes1], %[lanes1]
+        vbroadcastss .Linput * 16 + 8(%[input]), %[products1]
+        vpmaddubsw %[products1], %[values20], %[products0]
+        vpmaddubsw %[products1], %[values21], %[products1]
+        vpaddw %[products0], %[lanes0], %[lanes0]
+        vpaddw %[products1], %[lanes1], %[lanes1]
+        vbroadcastss .Linput * 16 + 12(%[input]), %[products1]
+        vpmaddubsw %[products1], %[values30], %[products0]
+        vpmaddubsw %[products1], %[values31], %[products1]
+        vpaddw %[products0], %[lanes0], %[lanes0]
+        vpaddw %[products1], %[lanes1], %[lanes1]
+        .if %c[starts_run] == 0
+          vpaddw .Linput * 64(%[memory]), %[lanes0], %[lanes0]
+          vpaddw .Linput * 64 + 32(%[memory]), %[lanes1], %[lanes1]
+        .endif
+        .set .Loutput, (.Linput + %c[ends_run] * %c[input_count]) * 64
+        .if %c[ends_run]
+          vpmaddwd %[factor], %[lanes0], %[lanes0]
+          vpmaddwd %[factor], %[lanes1], %[lanes1]
+          vpaddd .Loutput(%[memory]), %[lanes0], %[lanes0]
+          vpaddd .Loutput + 32(%[memory]), %[lanes1], %[lanes1]
+        .endif
+        vmovdqa %[lanes0], .Loutput(%[memory])
+        vmovdqa %[lanes1], .Loutput + 32(%[memory])
+        .set .Linput, .Linput + 1
+      .endr)"
+      : [lanes0] "=&x"(lanes[0]), [lanes1] "=&x"(lanes[1]), [products0] "=&x"(products[0]),
+        [products1] "=&x"(products[1])
+      : [values00] "x"(values[0][0]), [values01] "x"(values[0][1]), [values10] "x"(values[1][0]),
+        [values11] "x"(values[1][1]), [values20] "x"(values[2][0]), [values21] "x"(values[2][1]),
+        [values30] "x"(values[3][0]), [values31] "x"(values[3][1]), [factor] "x"(factor),
+        [input] "r"(input), [memory] "r"(&accumulators), [input_count] "i"(kInputCount),
+        [starts_run] "i"(int{kStartsRun}), [ends_run] "i"(int{kEndsRun})
+      : "memory");
 }
 
-constexpr Constants kConstants = [] {
-  Constants constants = {.nibble_biases = RepeatHalfword(0x8888),
-                         .byte_biases = RepeatHalfword(0x8080),
-                         .nibble_factors = {RepeatHalfword(1), RepeatHalfword(16)}};
-  for (size_t i = 0; i < constants.bytes.size(); ++i)
-    constants.bytes[i] = RepeatHalfword(i * 0x0101);
-  return constants;
-}();
-
-// Returns `pointer`, but stops g++ from computing the addresses that derive from it in advance,
-// which spills them.
-template <typename T>
-T* HidePointer(T* pointer) {
-  asm volatile("" : "+r"(pointer));
-  return pointer;
+// Adds the products of one step to the sums, each widened at once.
+[[CODEDLM_TARGET_AVX2]] void AddWidenedProducts(const StepValues& values, const int8_t* input,
+                                                std::span<Halves> sums) {
+  _Pragma("GCC unroll 2") for (Halves& row_sums : sums) {
+    Halves totals = row_sums;
+    CODEDLM_UNROLL for (const Halves& word_values : values) {
+      const Vector word = _mm256_broadcastd_epi32(_mm_loadu_si32(input));
+      input += kWordSize;
+      CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
+        const Vector pairs = _mm256_maddubs_epi16(word_values[half], word);
+        totals[half] =
+            _mm256_add_epi32(totals[half], _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+        asm("" : "+x"(totals[half]));  // Stops g++ from reordering the additions, which spills.
+      }
+    }
+    row_sums = totals;
+  }
 }
 
-enum class Pass { kOnly, kFirst, kLater };
+template <int kBits, size_t kPanelCount, size_t kInputCount>
+struct Avx2Kernel {
+  static_assert(kPanelCount == 1);
+  using Cursor = BlockCursor<kBits, kPanelCount, kInputCount>;
+  static constexpr size_t kBlockSteps = Cursor::kWordCount / kStepWords;
+  static constexpr StepFlags kContinuesRun = kBits == 8 ? kContinuesByteRun : kContinuesNarrowRun;
 
-// The columns of one chunk, which all subgroups share.
-struct Chunk {
-  const int8_t* lines;
-  const int8_t* input;
-  const StepFlags* flags;
-  size_t step_count;
-  size_t input_count;
-  // The address advances by the increment for each block and subgroup.
-  uintptr_t prefetch_address;
-  size_t prefetch_increment;
-  std::array<Halves, kChunkSteps * kStepWords> values;
-};
-
-template <int kBits, size_t kRowCount, Pass kPass>
-class SubgroupKernel {
- public:
-  [[CODEDLM_TARGET_AVX2, gnu::flatten, gnu::noinline]] static void Run(Chunk& chunk,
-                                                                       size_t first_row,
-                                                                       Halves* sums) {
-    SubgroupKernel kernel(chunk, first_row, sums + first_row);
-    constexpr StepFlags kChunkFlag = kBits == 4 ? kSmallFourBitChunk : kSmallFiveBitChunk;
-    const int8_t* const input_end =
-        kernel.input_ + (chunk.step_count & ~size_t{1}) * kernel.step_size_;
-    if (kBits < 8 && (*kernel.flags_ & kChunkFlag) != 0) [[likely]] {
-      Lanes lanes = {};
-      while (kernel.input_ != input_end) {
-        kernel.template AddWords<0, kBlockWords, /*kOverwrites=*/false>(lanes);
-        kernel.AdvanceBlock();
-      }
-      kernel.AddLanesToSums(lanes, 0);
-    } else {
-      while (kernel.input_ != input_end) {
-        kernel.AddBlock();
-        kernel.AdvanceBlock();
-      }
-    }
-    if (kBits != 5 && chunk.step_count % kBlockSteps != 0) [[unlikely]] {
-      kernel.template AddStep<0>();
-    }
-    chunk.prefetch_address = kernel.prefetch_address_;
+  [[CODEDLM_TARGET_AVX2]] static Vector LoadHalf(const Cursor& cursor, size_t line, size_t half) {
+    return _mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(cursor.GetLine(0, line)) + half);
   }
 
- private:
-  using Lanes = std::array<Halves, kRowCount>;
-  static constexpr size_t kBlockLines = GetPanelSize(kMaxBlockColumns, kBits) / kLineSize;
-  // With several subgroups, each covers at most half of a block's lines.
-  static constexpr size_t kPrefetchCount =
-      kPass == Pass::kOnly ? kBlockLines : DivideRoundingUp<size_t>(kBlockLines, 2);
-
-  SubgroupKernel(Chunk& chunk, size_t first_row, Halves* sums)
-      : lines_(chunk.lines),
-        values_(chunk.values.data()),
-        input_(chunk.input + first_row * kStepColumns),
-        flags_(chunk.flags + first_row),
-        input_count_(chunk.input_count),
-        step_size_(chunk.input_count * kStepColumns),
-        prefetch_address_(chunk.prefetch_address),
-        prefetch_increment_(chunk.prefetch_increment),
-        sums_(sums) {}
-
-  void AdvanceBlock() {
-    CODEDLM_UNROLL for (size_t line = 0; line < kPrefetchCount; ++line) {
-      __builtin_prefetch(reinterpret_cast<const void*>(prefetch_address_ + line * kLineSize));
-    }
-    prefetch_address_ += prefetch_increment_;
-    if (kPass != Pass::kLater) lines_ = HidePointer(lines_ + kBlockLines * kLineSize);
-    if (kPass != Pass::kOnly) values_ = HidePointer(values_ + kBlockWords);
-    input_ += kBlockSteps * step_size_;
-    flags_ += kBlockSteps * input_count_;
-  }
-
-  [[CODEDLM_TARGET_AVX2]] Vector LoadHalf(size_t line, size_t half) const {
-    return _mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(lines_ + line * kLineSize) + half);
-  }
-
-  [[CODEDLM_TARGET_AVX2]] Vector ExtractBits(Vector bytes, int shift, uint8_t mask) const {
+  [[CODEDLM_TARGET_AVX2]] static Vector ExtractBits(Vector bytes, int shift, uint8_t mask) {
     if (shift > 0) bytes = _mm256_srli_epi16(bytes, shift);
-    return bytes & constants_->bytes[mask];
+    return _mm256_and_si256(bytes, _mm256_set1_epi8(static_cast<char>(mask)));
   }
 
-  [[CODEDLM_TARGET_AVX2]] Vector ExtractValues(size_t word, size_t half) const {
-    if (kBits == 8) return LoadHalf(word, half) ^ constants_->byte_biases;
+  [[CODEDLM_TARGET_AVX2]] static Vector LoadBiasedValues(const Cursor& cursor, size_t word,
+                                                         size_t half) {
+    if (kBits == 8) return LoadHalf(cursor, word, half) ^ _mm256_set1_epi8(-128);
     if (kBits == 4) {
-      const Vector biased = LoadHalf(word / 2, half) ^ constants_->nibble_biases;
+      const Vector biased =
+          LoadHalf(cursor, word / 2, half) ^ _mm256_set1_epi8(static_cast<char>(0x88));
       return ExtractBits(biased, word % 2 == 0 ? 0 : 4, 0x0f);
     }
     Vector values = {};
     CODEDLM_UNROLL for (const BitField& field : kFiveBitFields) {
       if (field.word != word) continue;
-      values |= ExtractBits(LoadHalf(field.line, half), field.shift, field.mask);
+      values |= ExtractBits(LoadHalf(cursor, field.line, half), field.shift, field.mask);
     }
     return values;
   }
 
-  [[CODEDLM_TARGET_AVX2]] Vector LoadBiasedValues(size_t word, size_t half) const {
-    if (kPass == Pass::kLater) return values_[word][half];
-    const Vector values = ExtractValues(word, half);
-    if (kPass == Pass::kFirst) values_[word][half] = values;
-    return values;
-  }
-
-  // With intrinsics, g++ 12 reorders the additions, and copies and spills the lanes.
-  [[CODEDLM_TARGET_AVX2]] static void AddProducts(Vector low_values, Vector high_values,
-                                                  const int8_t* input_word, bool overwrites,
-                                                  Halves& lanes) {
-    const auto& word = *reinterpret_cast<const std::array<int8_t, kWordSize>*>(input_word);
-    if (overwrites) {
-      asm volatile("vbroadcastss %4, %1; vpmaddubsw %1, %2, %0; vpmaddubsw %1, %3, %1"
-                   : "=&x"(lanes[0]), "=&x"(lanes[1])
-                   : "x"(low_values), "x"(high_values), "m"(word));
-      return;
-    }
-    Vector low;
-    Vector high;
-    asm volatile(
-        "vbroadcastss %6, %3; vpmaddubsw %3, %4, %2; vpmaddubsw %3, %5, %3\n"
-        "vpaddw %2, %0, %0; vpaddw %3, %1, %1"
-        : "+x"(lanes[0]), "+x"(lanes[1]), "=&x"(low), "=&x"(high)
-        : "x"(low_values), "x"(high_values), "m"(word));
-  }
-
-  // Multiplies the whole values, or with a kNibble of 0 or 1 that nibble.
-  template <size_t kFirstWord, size_t kEndWord, bool kOverwrites, int kNibble = -1>
-  [[CODEDLM_TARGET_AVX2]] void AddWords(Lanes& lanes) const {
-    const int8_t* input = HidePointer(input_);
-    CODEDLM_UNROLL for (size_t word = kFirstWord; word < kEndWord; ++word) {
-      asm volatile("" ::: "memory");  // Loading a line again spares a register.
-      Vector low = LoadBiasedValues(word, 0);
-      Vector high = LoadBiasedValues(word, 1);
-      if (kNibble >= 0) {
-        low = ExtractBits(low, 4 * kNibble, 0x0f);
-        high = ExtractBits(high, 4 * kNibble, 0x0f);
-      }
-      if (word == kStepWords) input = HidePointer(input + step_size_);
-      CODEDLM_UNROLL for (size_t row = 0; row < kRowCount; ++row) {
-        AddProducts(low, high, input + row * kStepColumns + word % kStepWords * kWordSize,
-                    kOverwrites && word == kFirstWord, lanes[row]);
-      }
-    }
-  }
-
-  [[CODEDLM_TARGET_AVX2]] void AddLanesToSums(Lanes& lanes, size_t nibble) const {
-    Halves* const sums = HidePointer(sums_);
-    const Vector factor = constants_->nibble_factors[nibble];
-    CODEDLM_UNROLL for (size_t row = 0; row < kRowCount; ++row) {
+  // Returns the whole values, or with a `nibble` of 0 or 1 that nibble.
+  [[CODEDLM_TARGET_AVX2]] static StepValues LoadStep(const Cursor& cursor, size_t step,
+                                                     int nibble = -1) {
+    StepValues values;
+    CODEDLM_UNROLL for (size_t word = 0; word < kStepWords; ++word) {
       CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
-        asm volatile("vpmaddwd %2, %0, %0; vpaddd %1, %0, %0; vmovdqa %0, %1"
-                     : "+x"(lanes[row][half]), "+m"(sums[row][half])
-                     : "x"(factor));
+        values[word][half] = LoadBiasedValues(cursor, step * kStepWords + word, half);
+        if (nibble >= 0) values[word][half] = ExtractBits(values[word][half], 4 * nibble, 0x0f);
       }
     }
+    return values;
   }
 
-  template <size_t kFirstWord, size_t kEndWord, int kNibble = -1>
-  [[CODEDLM_TARGET_AVX2]] void AddWordsToSums() const {
-    Lanes lanes;
-    AddWords<kFirstWord, kEndWord, /*kOverwrites=*/true, kNibble>(lanes);
-    AddLanesToSums(lanes, kNibble == 1 ? 1 : 0);
-  }
-
-  template <size_t kStep>
-  [[CODEDLM_TARGET_AVX2]] void AddStep() const {
-    constexpr size_t kFirstWord = kStep * kStepWords;
-    if (kBits < 8 || (flags_[kStep * input_count_] & kSmallStep) != 0) [[likely]] {
-      AddWordsToSums<kFirstWord, kFirstWord + kStepWords>();
+  [[CODEDLM_TARGET_AVX2]] static void AddStep(const Cursor& cursor, size_t step, bool starts_run,
+                                              bool ends_run,
+                                              Accumulators<kInputCount>& accumulators) {
+    const int8_t* input = cursor.GetInput(0, step * kStepWords);
+    const Vector one = _mm256_set1_epi16(1);
+    if (!starts_run && !ends_run) [[likely]] {
+      AddProducts<false, false>(LoadStep(cursor, step), input, one, accumulators);
+    } else if (!starts_run) {
+      AddProducts<false, true>(LoadStep(cursor, step), input, one, accumulators);
+    } else if (!ends_run) {
+      AddProducts<true, false>(LoadStep(cursor, step), input, one, accumulators);
+    } else if (kBits < 8 || (cursor.GetStepFlags(step) & kIsSmallStep) != 0) {
+      AddProducts<true, true>(LoadStep(cursor, step), input, one, accumulators);
+    } else if ((cursor.GetStepFlags(step) & kHasSmallPairs) != 0) {
+      AddWidenedProducts(LoadStep(cursor, step), input, accumulators.sums);
     } else {
-      AddWordsToSums<kFirstWord, kFirstWord + kStepWords, 0>();
-      AddWordsToSums<kFirstWord, kFirstWord + kStepWords, 1>();
+      AddProducts<true, true>(LoadStep(cursor, step, 0), input, one, accumulators);
+      AddProducts<true, true>(LoadStep(cursor, step, 1), input, _mm256_set1_epi16(16),
+                              accumulators);
     }
   }
 
-  [[CODEDLM_TARGET_AVX2]] void AddBlock() const {
-    if (kBits == 4 || (kBits == 8 && (*flags_ & kSmallBlock) != 0)) {
-      AddWordsToSums<0, kBlockWords>();
-    } else {
-      AddStep<0>();
-      AddStep<1>();
-    }
-  }
-
-  // Known constants would occupy vector registers.
-  const Constants* constants_ = HidePointer(&kConstants);
-  const int8_t* lines_;
-  Halves* values_;
-  const int8_t* input_;
-  const StepFlags* flags_;
-  size_t input_count_;
-  size_t step_size_;
-  uintptr_t prefetch_address_;
-  size_t prefetch_increment_;
-  Halves* sums_;
-};
-
-template <int kBits, size_t kPanelCount, size_t kInputCount>
-struct Avx2Kernel {
-  static_assert(kPanelCount == 1);
-  static constexpr size_t kSubgroupCount = CountSubgroups(kInputCount);
-
-  template <size_t... kSubgroup>
-  static void AddChunk(Chunk& chunk, Halves* sums, std::index_sequence<kSubgroup...> /*indexes*/) {
-    constexpr Pass kFirstPass = kSubgroupCount == 1 ? Pass::kOnly : Pass::kFirst;
-    (SubgroupKernel<kBits,
-                    GetSubgroupStart(kInputCount, kSubgroup + 1) -
-                        GetSubgroupStart(kInputCount, kSubgroup),
-                    (kSubgroup == 0 ? kFirstPass : Pass::kLater)>::Run(chunk,
-                                                                       GetSubgroupStart(kInputCount,
-                                                                                        kSubgroup),
-                                                                       sums),
-     ...);
-  }
-
-  [[CODEDLM_TARGET_AVX2]] static void Run(const MicroKernelArguments& arguments) {
-    std::array<Halves, kInputCount> sums;
-    const auto get_output = [&](size_t input) {
-      return reinterpret_cast<__m256i_u*>(arguments.output + input * arguments.output_stride);
+  [[CODEDLM_TARGET_AVX2, gnu::flatten]] static void Run(const MicroKernelArguments& arguments) {
+    Accumulators<kInputCount> accumulators;
+    const auto get_output = [output = arguments.output, stride = arguments.output_stride](
+                                size_t input, size_t half) {
+      return reinterpret_cast<__m256i_u*>(output + input * stride) + half;
     };
-    _Pragma("GCC unroll 2") for (size_t input = 0; input < kInputCount; ++input) {
-      if (arguments.input_sums == nullptr) {
-        sums[input] = {_mm256_loadu_si256(get_output(input)),
-                       _mm256_loadu_si256(get_output(input) + 1)};
-      } else {
-        sums[input].fill(
-            _mm256_set1_epi32(ComputeBiasCorrection<kBits>(arguments.input_sums[input])));
+    CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
+      CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
+        accumulators.sums[input][half] =
+            arguments.input_sums == nullptr
+                ? _mm256_loadu_si256(get_output(input, half))
+                : _mm256_set1_epi32(ComputeBiasCorrection<kBits>(arguments.input_sums[input]));
       }
     }
-    const PanelRange& panels = arguments.panels;
-    Chunk chunk;
-    chunk.input = arguments.input;
-    chunk.flags = arguments.step_flags;
-    chunk.input_count = kInputCount;
-    chunk.prefetch_increment = DivideRoundingUp(
-        arguments.prefetch_increment * GetPanelSize(kMaxBlockColumns, kBits) / kLineSize,
-        kSubgroupCount);
-    for (size_t segment = 0; segment < panels.segments.size(); ++segment) {
-      chunk.lines = panels.segments[segment] + panels.offset;
-      chunk.prefetch_address = reinterpret_cast<uintptr_t>(arguments.prefetch_segments[segment]) +
-                               arguments.prefetch_offset;
-      for (size_t step = 0; step < panels.steps_per_segment; step += kChunkSteps) {
-        chunk.step_count = std::min(kChunkSteps, panels.steps_per_segment - step);
-        AddChunk(chunk, sums.data(), std::make_index_sequence<kSubgroupCount>());
-        chunk.lines += chunk.step_count * GetPanelSize(kStepColumns, kBits);
-        chunk.input += chunk.step_count * kInputCount * kStepColumns;
-        chunk.flags += chunk.step_count * kInputCount;
+    for (size_t segment = 0; segment < arguments.panels.segments.size(); ++segment) {
+      bool starts_run = true;
+      for (Cursor cursor(arguments, segment); cursor.IsValid(); cursor.AdvanceBlock()) {
+        CODEDLM_UNROLL for (size_t step = 0; step < kBlockSteps; ++step) {
+          CODEDLM_UNROLL for (size_t word = 0; word < kStepWords; ++word) {
+            cursor.PrefetchLines(step * kStepWords + word);
+          }
+          const bool ends_run = (step + 1 == kBlockSteps && cursor.IsLastBlock()) ||
+                                (cursor.GetStepFlags(step + 1) & kContinuesRun) == 0;
+          AddStep(cursor, step, starts_run, ends_run, accumulators);
+          starts_run = ends_run;
+        }
       }
     }
-    _Pragma("GCC unroll 2") for (size_t input = 0; input < kInputCount; ++input) {
-      _mm256_storeu_si256(get_output(input), sums[input][0]);
-      _mm256_storeu_si256(get_output(input) + 1, sums[input][1]);
+    CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
+      CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
+        _mm256_storeu_si256(get_output(input, half), accumulators.sums[input][half]);
+      }
     }
   }
 };
 
-// Returns, for each of the two steps at `input`, the sums of the positive values of each lane and
-// those of the negative values' magnitudes, as four 32-bit integers.
-[[CODEDLM_TARGET_AVX2]] Vector SumLanes(const int8_t* input, size_t step_size) {
-  const Vector order = _mm256_broadcastsi128_si256(
-      _mm_setr_epi8(0, 1, 4, 5, 8, 9, 12, 13, 2, 3, 6, 7, 10, 11, 14, 15));
-  const Vector values =
-      _mm256_shuffle_epi8(_mm256_loadu2_m128i(reinterpret_cast<const __m128i_u*>(input + step_size),
-                                              reinterpret_cast<const __m128i_u*>(input)),
-                          order);
-  const Vector positive = _mm256_max_epi8(values, Vector{});
-  return _mm256_packus_epi32(_mm256_sad_epu8(positive, Vector{}),
-                             _mm256_sad_epu8(_mm256_sub_epi8(positive, values), Vector{}));
+// Returns whether the products of 16-bit `sums` and any biased value of `bits` bits fit a lane.
+[[CODEDLM_TARGET_AVX2]] bool AreSumsSmall(Vector sums, int bits) {
+  const Vector limit = _mm256_set1_epi16(static_cast<int16_t>(INT16_MAX / ((1 << bits) - 1)));
+  return _mm256_movemask_epi8(_mm256_cmpgt_epi16(sums, limit)) == 0;
 }
 
-[[CODEDLM_TARGET_AVX2]] Vector AddBothSteps(Vector sums) {
-  return _mm256_add_epi32(sums, _mm256_permute2x128_si256(sums, sums, 1));
-}
-
-// Returns a bit for each of `sums` whose product with a biased value may exceed 16 bits.
-[[CODEDLM_TARGET_AVX2]] int FindLargeSums(Vector sums, int bits) {
-  const Vector is_large = _mm256_cmpgt_epi32(sums, _mm256_set1_epi32(GetMaxSmallInputSum(bits)));
-  return _mm256_movemask_ps(_mm256_castsi256_ps(is_large));
-}
-
-// Sets the flags of a subgroup's first row, for the `step_count` steps of one chunk.
-template <size_t kRowCount>
-[[CODEDLM_TARGET_AVX2, gnu::flatten]] void ClassifyChunk(const int8_t* input, size_t input_count,
-                                                         size_t step_count, StepFlags* flags) {
-  const size_t step_size = input_count * kStepColumns;
-  std::array<Vector, kRowCount> chunk_sums = {};
-  for (size_t step = 0; step < step_count; step += kBlockSteps) {
-    Vector step_maxima = {};
-    Vector block_maxima = {};
-    CODEDLM_UNROLL for (size_t row = 0; row < kRowCount; ++row) {
-      const Vector step_sums = SumLanes(input + step * step_size + row * kStepColumns, step_size);
-      const Vector block_sums = AddBothSteps(step_sums);
-      step_maxima = _mm256_max_epi32(step_maxima, step_sums);
-      block_maxima = _mm256_max_epi32(block_maxima, block_sums);
-      chunk_sums[row] = _mm256_add_epi32(chunk_sums[row], block_sums);
-    }
-    const int large_steps = FindLargeSums(step_maxima, 8);
-    flags[step * input_count] = (FindLargeSums(block_maxima, 8) == 0 ? kSmallBlock : 0) |
-                                (large_steps % 16 == 0 ? kSmallStep : 0);
-    flags[(step + 1) * input_count] = large_steps / 16 == 0 ? kSmallStep : 0;
+// For each lane of some input rows, the sum of its positive inputs and that of the magnitudes of
+// its negative ones, in 16 bits. A vector covers 4 rows.
+template <size_t kVectorCount>
+struct LaneSums {
+  [[CODEDLM_TARGET_AVX2]] static Vector SumTwoRows(const int8_t* rows) {
+    const Vector order = _mm256_broadcastsi128_si256(
+        _mm_setr_epi8(0, 1, 4, 5, 8, 9, 12, 13, 2, 3, 6, 7, 10, 11, 14, 15));
+    const Vector values =
+        _mm256_shuffle_epi8(_mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(rows)), order);
+    const Vector positive = _mm256_max_epi8(values, Vector{});
+    return _mm256_packus_epi32(_mm256_sad_epu8(positive, Vector{}),
+                               _mm256_sad_epu8(_mm256_sub_epi8(positive, values), Vector{}));
   }
+
+  [[CODEDLM_TARGET_AVX2]] static LaneSums SumStep(const int8_t* rows) {
+    LaneSums step;
+    CODEDLM_UNROLL for (size_t i = 0; i < kVectorCount; ++i) {
+      step.sums[i] = _mm256_packus_epi32(SumTwoRows(rows + 4 * i * kStepColumns),
+                                         SumTwoRows(rows + (4 * i + 2) * kStepColumns));
+    }
+    return step;
+  }
+
+  [[CODEDLM_TARGET_AVX2]] bool IsSmall(int bits) const {
+    Vector maxima = sums[0];
+    CODEDLM_UNROLL for (const Vector vector : sums) maxima = _mm256_max_epi16(maxima, vector);
+    return AreSumsSmall(maxima, bits);
+  }
+
+  // Adds `step` and returns true if the sums stay small. Otherwise `step` replaces them.
+  [[CODEDLM_TARGET_AVX2]] bool ExtendRun(const LaneSums& step, int bits) {
+    LaneSums extended;
+    CODEDLM_UNROLL for (size_t i = 0; i < kVectorCount; ++i) {
+      extended.sums[i] = _mm256_add_epi16(sums[i], step.sums[i]);
+    }
+    const bool is_extended = extended.IsSmall(bits);
+    const Vector mask = _mm256_set1_epi32(is_extended ? -1 : 0);
+    CODEDLM_UNROLL for (size_t i = 0; i < kVectorCount; ++i) {
+      sums[i] = _mm256_add_epi16(sums[i] & mask, step.sums[i]);
+    }
+    return is_extended;
+  }
+
+  std::array<Vector, kVectorCount> sums;
+};
+
+template <size_t kVectorCount>
+[[CODEDLM_TARGET_AVX2]] bool ArePairsSmall(const int8_t* rows) {
   Vector maxima = {};
-  CODEDLM_UNROLL for (const Vector sums : chunk_sums) maxima = _mm256_max_epi32(maxima, sums);
-  flags[0] |= (FindLargeSums(maxima, 4) == 0 ? kSmallFourBitChunk : 0) |
-              (FindLargeSums(maxima, 5) == 0 ? kSmallFiveBitChunk : 0);
+  CODEDLM_UNROLL for (size_t i = 0; i < 2 * kVectorCount; ++i) {
+    const Vector values = _mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(rows) + i);
+    maxima = _mm256_max_epi16(maxima,
+                              _mm256_abs_epi16(_mm256_maddubs_epi16(_mm256_set1_epi8(1), values)));
+  }
+  return AreSumsSmall(maxima, 8);
 }
 
-void ClassifySteps(const int8_t* input, size_t input_count, size_t step_count, StepFlags* flags) {
-  static constexpr std::array kClassifiers = {ClassifyChunk<1>, ClassifyChunk<2>, ClassifyChunk<3>,
-                                              ClassifyChunk<4>, ClassifyChunk<5>, ClassifyChunk<6>};
-  static_assert(kClassifiers.size() == kMaxSubgroupRows);
-  for (size_t subgroup = 0; subgroup < CountSubgroups(input_count); ++subgroup) {
-    const size_t first_row = GetSubgroupStart(input_count, subgroup);
-    const size_t row_count = GetSubgroupStart(input_count, subgroup + 1) - first_row;
-    for (size_t step = 0; step < step_count; step += kChunkSteps) {
-      const size_t index = step * input_count + first_row;
-      kClassifiers[row_count - 1](input + index * kStepColumns, input_count,
-                                  std::min(kChunkSteps, step_count - step), flags + index);
+// It also reads up to 3 rows of the next step, which can only shorten the runs.
+template <size_t kVectorCount>
+[[CODEDLM_TARGET_AVX2, gnu::flatten]] void FindRuns(const int8_t* input, size_t input_count,
+                                                    std::span<StepFlags> flags) {
+  LaneSums<kVectorCount> byte_run = {};
+  LaneSums<kVectorCount> narrow_run = {};
+  for (StepFlags& step_flags : flags) {
+    const auto step = LaneSums<kVectorCount>::SumStep(input);
+    step_flags = static_cast<StepFlags>(kIsSmallStep * step.IsSmall(8) +
+                                        kContinuesByteRun * byte_run.ExtendRun(step, 8) +
+                                        kContinuesNarrowRun * narrow_run.ExtendRun(step, 5));
+    if ((step_flags & kIsSmallStep) == 0 && ArePairsSmall<kVectorCount>(input)) {
+      step_flags |= kHasSmallPairs;
     }
+    input += input_count * kStepColumns;
   }
+}
+
+void ClassifySteps(const int8_t* input, size_t input_count, std::span<StepFlags> flags) {
+  static constexpr std::array kVariants = {FindRuns<1>, FindRuns<2>, FindRuns<3>, FindRuns<4>,
+                                           FindRuns<5>};
+  static_assert(4 * kVariants.size() >= kMaxInputCount);
+  kVariants[(input_count - 1) / 4](input, input_count, flags);
 }
 
 }  // namespace
 
 const MicroKernelSet& GetAvx2MicroKernels() {
-  static constexpr MicroKernelSet kKernels = MakeMicroKernelSet<Avx2Kernel, 1, 36>(ClassifySteps);
+  static constexpr MicroKernelSet kKernels =
+      MakeMicroKernelSet<Avx2Kernel, 1, kMaxInputCount>(ClassifySteps);
   return kKernels;
 }
 

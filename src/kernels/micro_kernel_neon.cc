@@ -48,7 +48,7 @@ void StoreSums(const MicroKernelArguments& arguments, size_t input, size_t quart
 }
 
 // ARMv8.0 (Cortex-A72). The products of a block share a 16-bit lane if they cannot overflow it.
-// Those are 8 of at most 31 * 128 at 5 bits, and at 8 bits 4 of a step with small lanes. Otherwise
+// Those are 8 of at most 31 * 128 at 5 bits, and at 8 bits 4 of a small step. Otherwise
 // each is widened at once.
 template <int kBits, size_t kPanelCount, size_t kInputCount>
 struct NeonKernel {
@@ -103,7 +103,7 @@ struct NeonKernel {
         CODEDLM_UNROLL for (size_t word = 0; word < Cursor::kWordCount; ++word) {
           cursor.PrefetchLines(word);
         }
-        if (kBits < 8 || (cursor.GetStepFlags() & kSmallStep) != 0) {
+        if (kBits < 8 || (cursor.GetStepFlags(0) & kIsSmallStep) != 0) {
           AddBlock<true>(cursor, quarters);
         } else {
           AddBlock<false>(cursor, quarters);
@@ -119,6 +119,17 @@ struct NeonKernel {
   }
 };
 
+void ClassifySteps(const int8_t* input, size_t input_count, std::span<StepFlags> flags) {
+  constexpr int kMaxSmallMagnitude = INT16_MAX / (128 * kStepWords);
+  for (StepFlags& step_flags : flags) {
+    int8x16_t magnitudes = {};
+    for (size_t row = 0; row < input_count; ++row, input += kStepColumns) {
+      magnitudes = vmaxq_s8(magnitudes, vqabsq_s8(vld1q_s8(input)));
+    }
+    step_flags = vmaxvq_s8(magnitudes) <= kMaxSmallMagnitude ? kIsSmallStep : 0;
+  }
+}
+
 #define CODEDLM_TARGET_DOT_PRODUCT gnu::target("arch=armv8.2-a+dotprod")
 
 // With the intrinsic vdotq_laneq_s32, g++ 12 copies the sums between registers.
@@ -129,57 +140,86 @@ template <int kWord>
   return sum;
 }
 
-// ARMv8.2 SDOT (Cortex-A76). A nibble is used in the high half of its byte, which takes one
-// instruction where sign extension takes two, and the factor of 16 is removed from the sums.
+// The registers hold the sums of whole lines for this many input rows.
+constexpr size_t kMaxSinglePassInputCount = 3;
+
+// ARMv8.2 SDOT (Cortex-A76). With more input rows it takes half or a quarter of the panel's rows in
+// each pass, so that each value is extracted once. A nibble is used in the high half of its byte,
+// which takes one instruction where sign extension takes two, and the factor of 16 is removed from
+// the sums.
 template <int kBits, size_t kPanelCount, size_t kInputCount>
 struct NeonDotProductKernel {
   static_assert(kPanelCount == 1);
-  using Cursor = BlockCursor<kBits, kPanelCount, kInputCount>;
-  using Inputs = std::array<int8x16_t, kInputCount>;
-  using Sums = std::array<std::array<int32x4_t, kQuarterCount>, kInputCount>;
+  static constexpr size_t kPassCount =
+      kInputCount <= kMaxSinglePassInputCount ? 1 : (kInputCount <= 9 ? 2 : 4);
+  static constexpr size_t kPassQuarters = kQuarterCount / kPassCount;
+  // Consecutive instructions add to different sums, so that none waits for the one before.
+  static constexpr size_t kInterleavedInputs = kPassCount;
+  using Cursor = BlockCursor<kBits, kPanelCount, kInputCount, kPassCount>;
+  using Values = std::array<std::array<int8x16_t, kPassQuarters>, kStepWords>;
+  using Sums = std::array<std::array<int32x4_t, kPassQuarters>, kInputCount>;
 
-  template <int kWord>
-  [[CODEDLM_TARGET_DOT_PRODUCT]] static void AddWord(Cursor& cursor, const Inputs& inputs,
-                                                     Sums& sums) {
-    cursor.PrefetchLines(kWord);
-    CODEDLM_UNROLL for (size_t quarter = 0; quarter < kQuarterCount; ++quarter) {
-      int8x16_t values = kBits == 5 ? LoadFiveBitValues(cursor, kWord, quarter)
-                                    : LoadQuarter(cursor, kWord * kBits / 8, quarter);
-      if (kBits == 4) {
-        values = kWord % 2 == 0 ? vshlq_n_s8(values, 4) : vandq_s8(values, vdupq_n_s8(-16));
+  static int8x16_t LoadValues(const Cursor& cursor, size_t word, size_t quarter) {
+    if (kBits == 5) return LoadFiveBitValues(cursor, word, quarter);
+    const int8x16_t line = LoadQuarter(cursor, word * kBits / 8, quarter);
+    if (kBits == 8) return line;
+    return word % 2 == 0 ? vshlq_n_s8(line, 4) : vandq_s8(line, vdupq_n_s8(-16));
+  }
+
+  template <int... kWord>
+  [[CODEDLM_TARGET_DOT_PRODUCT]] static void AddStep(
+      const Cursor& cursor, size_t first_word, Sums& sums,
+      std::integer_sequence<int, kWord...> /*words*/) {
+    asm volatile("" ::: "memory");  // Loading a line again spares a register.
+    Values values;
+    CODEDLM_UNROLL for (size_t word = 0; word < kStepWords; ++word) {
+      cursor.PrefetchLines(first_word + word);
+      CODEDLM_UNROLL for (size_t quarter = 0; quarter < kPassQuarters; ++quarter) {
+        values[word][quarter] = LoadValues(cursor, first_word + word, quarter);
       }
-      CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
-        sums[input][quarter] =
-            AddDotProducts<kWord % kStepWords>(sums[input][quarter], values, inputs[input]);
+    }
+    CODEDLM_UNROLL for (size_t first = 0; first < kInputCount; first += kInterleavedInputs) {
+      const size_t count = std::min(kInterleavedInputs, kInputCount - first);
+      std::array<int8x16_t, kInterleavedInputs> inputs;
+      CODEDLM_UNROLL for (size_t i = 0; i < count; ++i) {
+        inputs[i] = vld1q_s8(cursor.GetInput(first + i, first_word));
       }
+      (AddWord<kWord>(values, inputs.data(), count, &sums[first]), ...);
     }
   }
 
-  template <int kFirstWord>
-  [[CODEDLM_TARGET_DOT_PRODUCT]] static void AddStep(Cursor& cursor, Sums& sums) {
-    Inputs inputs;
-    CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
-      inputs[input] = vld1q_s8(cursor.GetInput(input, kFirstWord));
+  template <int kWord>
+  [[CODEDLM_TARGET_DOT_PRODUCT]] static void AddWord(const Values& values, const int8x16_t* inputs,
+                                                     size_t count,
+                                                     typename Sums::value_type* sums) {
+    CODEDLM_UNROLL for (size_t i = 0; i < count; ++i) {
+      CODEDLM_UNROLL for (size_t quarter = 0; quarter < kPassQuarters; ++quarter) {
+        sums[i][quarter] =
+            AddDotProducts<kWord>(sums[i][quarter], values[kWord][quarter], inputs[i]);
+      }
     }
-    AddWord<kFirstWord>(cursor, inputs, sums);
-    AddWord<kFirstWord + 1>(cursor, inputs, sums);
-    AddWord<kFirstWord + 2>(cursor, inputs, sums);
-    AddWord<kFirstWord + 3>(cursor, inputs, sums);
   }
 
   [[CODEDLM_TARGET_DOT_PRODUCT, gnu::flatten]] static void Run(
       const MicroKernelArguments& arguments) {
-    Sums sums = {};
-    for (size_t segment = 0; segment < arguments.panels.segments.size(); ++segment) {
-      for (Cursor cursor(arguments, segment); cursor.IsValid(); cursor.AdvanceBlock()) {
-        AddStep<0>(cursor, sums);
-        if constexpr (Cursor::kWordCount > kStepWords) AddStep<kStepWords>(cursor, sums);
+    _Pragma("GCC unroll 1") for (size_t pass = 0; pass < kPassCount; ++pass) {
+      Sums sums;
+      CODEDLM_UNROLL for (auto& input_sums : sums) {
+        CODEDLM_UNROLL for (int32x4_t& sum : input_sums) sum = vdupq_n_s32(0);
       }
-    }
-    CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
-      CODEDLM_UNROLL for (size_t quarter = 0; quarter < kQuarterCount; ++quarter) {
-        StoreSums<kBits>(arguments, input, quarter,
-                         kBits == 4 ? vshrq_n_s32(sums[input][quarter], 4) : sums[input][quarter]);
+      for (size_t segment = 0; segment < arguments.panels.segments.size(); ++segment) {
+        for (Cursor cursor(arguments, segment, pass); cursor.IsValid(); cursor.AdvanceBlock()) {
+          CODEDLM_UNROLL for (size_t word = 0; word < Cursor::kWordCount; word += kStepWords) {
+            AddStep(cursor, word, sums, std::make_integer_sequence<int, kStepWords>());
+          }
+        }
+      }
+      CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
+        CODEDLM_UNROLL for (size_t quarter = 0; quarter < kPassQuarters; ++quarter) {
+          const int32x4_t sum = sums[input][quarter];
+          StoreSums<kBits>(arguments, input, pass * kPassQuarters + quarter,
+                           kBits == 4 ? vshrq_n_s32(sum, 4) : sum);
+        }
       }
     }
   }
@@ -188,12 +228,13 @@ struct NeonDotProductKernel {
 }  // namespace
 
 const MicroKernelSet& GetNeonMicroKernels() {
-  static constexpr MicroKernelSet kKernels = MakeMicroKernelSet<NeonKernel, 1, 2>();
+  static constexpr MicroKernelSet kKernels = MakeMicroKernelSet<NeonKernel, 1, 2>(ClassifySteps);
   return kKernels;
 }
 
 const MicroKernelSet& GetNeonDotProductMicroKernels() {
-  static constexpr MicroKernelSet kKernels = MakeMicroKernelSet<NeonDotProductKernel, 1, 5>();
+  static constexpr MicroKernelSet kKernels =
+      MakeMicroKernelSet<NeonDotProductKernel, 1, 18>(nullptr, kMaxSinglePassInputCount);
   return kKernels;
 }
 

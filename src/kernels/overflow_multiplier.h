@@ -1,42 +1,40 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
-#include <mutex>
-#include <optional>
-#include <span>
 
-#include "base/bytes.h"
+#include "kernels/matrix_multiply.h"
+#include "kernels/overflow_index.h"
 #include "kernels/packed_input.h"
-#include "kernels/packed_matrix.h"
 
 namespace codedlm::kernels::internal {
 
-// Multiplies overflow entries by the rows of a PackedInput. Internal to this module. AddProducts is
-// thread-safe.
+// Multiplies the overflow entries in some columns of a matrix by an input that has only those
+// columns. Internal to this module. Thread-safe.
 class OverflowMultiplier {
  public:
-  static constexpr size_t kMaxRowCount = MicroKernelSet::kPanelCountLimit * kPanelRows;
+  static constexpr size_t kMaxRowCount = 4 * kPanelRows;
 
-  // `input` must outlive the multiplier.
-  explicit OverflowMultiplier(const PackedInput& input) : input_(input) {}
-  // Call whenever the input has changed.
-  void Reset() { transposition_flag_.emplace(); }
+  // `matrix` and `input` must outlive the multiplier.
+  OverflowMultiplier(const PackedMatrixView& matrix, ColumnRange columns, const PackedInput& input)
+      : index_(matrix.GetOverflowIndex()),
+        columns_(columns),
+        has_all_columns_(columns.column_count == matrix.GetColumnCount()),
+        input_(input) {}
 
-  // `entries` lie in the kMaxRowCount matrix rows from `first_row`. Their products are added to
-  // `output`, shaped [input row][matrix row - first_row]; int32 sums wrap.
-  void AddProducts(std::span<const OverflowEntry> entries, size_t first_row, int32_t* output,
-                   size_t output_stride) const;
-  void AddProducts(std::span<const OverflowEntry> entries, size_t first_row, int64_t* output,
-                   size_t output_stride) const;
+  // Both take the whole panels of `rows`, which are at most kMaxRowCount.
+  void PrefetchEntries(RowRange rows) const;
+  // `output` is int32 or int64, shaped [input row][kMaxRowCount]. int32 sums wrap.
+  template <typename Output>
+  void AddProducts(RowRange rows, Output* output) const;
 
  private:
-  void TransposeInput() const;
+  // Calls function(entry) for the entries in the panels of `rows` that may lie in columns_.
+  void ForEachEntry(RowRange rows, const auto& function) const;
 
+  const OverflowIndex* index_;  // Null if the matrix has no entries.
+  ColumnRange columns_;
+  bool has_all_columns_;
   const PackedInput& input_;
-  // Many matrices have no entries, so the input is transposed at its first use.
-  mutable std::optional<std::once_flag> transposition_flag_;
-  mutable Buffer<int8_t> columns_;  // Shaped [input row / 16][padded column][input row % 16].
 };
 
 }  // namespace codedlm::kernels::internal

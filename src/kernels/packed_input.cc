@@ -32,7 +32,9 @@ void PackedInput::Reset(size_t row_count, size_t column_count) {
   kernels_ = &GetMicroKernels();
   column_count_ = column_count;
   padded_column_count_ = RoundUp(column_count, kMaxBlockColumns);
-  values_.resize(row_count * padded_column_count_);
+  // A StepClassifier may read one more line.
+  values_.resize(row_count * padded_column_count_ + kLineSize);
+  std::fill_n(values_.end() - kLineSize, kLineSize, 0);
   sums_.resize(row_count);
   group_indices_.resize(row_count);
 
@@ -45,7 +47,7 @@ void PackedInput::Reset(size_t row_count, size_t column_count) {
     std::fill_n(group_indices_.data() + first_row, group_row_count, static_cast<uint32_t>(index));
     first_row += group_row_count;
   }
-  step_flags_.resize(values_.size() / kStepColumns);
+  step_flags_.resize(groups_.size() * padded_column_count_ / kStepColumns);
   std::ranges::fill(step_flags_, StepFlags{0});
   prefetch_increment_ = DivideRoundingUp(kLineSize, std::max<size_t>(groups_.size(), 1));
 }
@@ -66,9 +68,10 @@ void PackedInput::StoreRow(size_t row, const int8_t* values) {
 void PackedInput::ClassifySteps() {
   if (kernels_->classify_steps == nullptr) return;
   const size_t step_count = padded_column_count_ / kStepColumns;
-  for (const Group& group : groups_) {
-    kernels_->classify_steps(&values_[group.first_row * padded_column_count_], group.row_count,
-                             step_count, &step_flags_[group.first_row * step_count]);
+  for (size_t index = 0; index < groups_.size(); ++index) {
+    kernels_->classify_steps(&values_[groups_[index].first_row * padded_column_count_],
+                             groups_[index].row_count,
+                             std::span(step_flags_).subspan(index * step_count, step_count));
   }
 }
 
@@ -78,18 +81,18 @@ void PackedInput::MultiplyPanels(const Product& product, int32_t* output,
                                     .prefetch_segments = product.next_segments,
                                     .prefetch_offset = product.next_offset,
                                     .prefetch_increment = prefetch_increment_,
+                                    .step_flags = step_flags_.data() + product.first_step,
                                     .output_stride = output_stride};
   const size_t lines_per_segment =
       GetPanelSize(product.panels.steps_per_segment * kStepColumns, product.plane_bits) / kLineSize;
   for (const Group& group : groups_) {
-    const size_t index = group.first_row * (padded_column_count_ / kStepColumns) +
-                         product.first_step * group.row_count;
-    arguments.input = values_.data() + index * kStepColumns;
-    arguments.step_flags = step_flags_.data() + index;
+    arguments.input = values_.data() + group.first_row * padded_column_count_ +
+                      product.first_step * group.row_count * kStepColumns;
     arguments.input_sums = product.first_step == 0 ? &sums_[group.first_row] : nullptr;
     arguments.output = output + group.first_row * output_stride;
     kernels_->GetKernel(product.plane_bits, product.panel_count, group.row_count)(arguments);
     arguments.prefetch_offset += lines_per_segment * prefetch_increment_;
+    if (&group != &groups_.back()) arguments.step_flags += padded_column_count_ / kStepColumns;
   }
 }
 

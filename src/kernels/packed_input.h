@@ -34,20 +34,21 @@ class PackedInput {
 
   size_t GetRowCount() const { return sums_.size(); }
   size_t GetColumnCount() const { return column_count_; }
-  size_t GetGroupCount() const { return groups_.size(); }
+  // Returns whether MultiplyPanels reads its panels more than once.
+  bool RereadsPanels() const { return GetRowCount() > kernels_->max_single_pass_input_count; }
   size_t GetMaxPanelCount() const { return kernels_->max_panel_count; }
 
-  struct RowView {
-    const int8_t* GetStep(size_t step) const { return steps + step * step_stride; }
+  struct GroupView {
+    // The result is shaped [row of the group][kStepColumns].
+    const int8_t* GetStep(size_t step) const { return steps + step * row_count * kStepColumns; }
 
     const int8_t* steps;
-    size_t step_stride;
+    size_t row_count;
   };
-  RowView GetRow(size_t row) const {
+  // Returns the group that holds `row`.
+  GroupView GetGroup(size_t row) const {
     const Group group = groups_[group_indices_[row]];
-    return {values_.data() + group.first_row * padded_column_count_ +
-                (row - group.first_row) * kStepColumns,
-            group.row_count * kStepColumns};
+    return {values_.data() + group.first_row * padded_column_count_, group.row_count};
   }
 
   struct Product {
@@ -80,7 +81,7 @@ class PackedInput {
   size_t prefetch_increment_ = 0;
   Buffer<int8_t> values_;         // Shaped [group][step][row of the group][kStepColumns].
   Buffer<int32_t> sums_;          // By row.
-  Buffer<StepFlags> step_flags_;  // Shaped [group][step][row of the group].
+  Buffer<StepFlags> step_flags_;  // Shaped [group][step].
 };
 
 void PackedInput::GenerateRow(size_t row, const auto& make_step) {

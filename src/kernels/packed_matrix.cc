@@ -4,12 +4,12 @@
 #include <cstdlib>
 #include <cstring>
 #include <limits>
-#include <numeric>
 #include <optional>
 #include <tuple>
 
 #include "kernels/instruction_set.h"
 #include "kernels/matrix_header.h"
+#include "kernels/overflow_index.h"
 #include "kernels/panel_layout.h"
 
 namespace codedlm::kernels {
@@ -173,15 +173,12 @@ Result<PackedMatrixView> PackedMatrixView::Parse(ByteView bytes) {
   view.row_count_ = header.row_count;
   view.column_count_ = header.column_count;
   view.value_bits_ = header.value_bits;
-  view.overflow_entries_ = ViewElements<OverflowEntry>(bytes.subspan(layout.overflow_offset))
-                               .first(header.overflow_count);
-  CODEDLM_ASSIGN_OR_RETURN(const int64_t max_row_excess,
-                           ValidateOverflowEntries(header, view.overflow_entries_));
+  const std::span entries = ViewElements<OverflowEntry>(bytes.subspan(layout.overflow_offset))
+                                .first(header.overflow_count);
+  CODEDLM_ASSIGN_OR_RETURN(const int64_t max_row_excess, ValidateOverflowEntries(header, entries));
   if (header.overflow_count > 0) {
-    std::vector<uint32_t> indexes(layout.panel_count + 1);
-    for (const OverflowEntry& entry : view.overflow_entries_) ++indexes[entry.row / kPanelRows + 1];
-    std::partial_sum(indexes.begin(), indexes.end(), indexes.begin());
-    view.panel_entry_indexes_ = std::make_shared<const std::vector<uint32_t>>(std::move(indexes));
+    view.overflow_index_ =
+        std::make_shared<internal::OverflowIndex>(entries, layout.panel_count, header.column_count);
   }
   constexpr int64_t kMaxInputMagnitude = 128;
   view.result_bound_ =
@@ -222,21 +219,14 @@ ByteView PackedMatrixView::GetBytesFromRow(size_t first_row) const {
 
 std::span<const OverflowEntry> PackedMatrixView::FindOverflowEntries(size_t first_row,
                                                                      size_t row_count) const {
-  const std::span entries = GetPanelOverflowEntries(first_row, row_count);
+  if (overflow_index_ == nullptr) return {};
+  const std::span entries = overflow_index_->GetPanelEntries(
+      first_row / kPanelRows, DivideRoundingUp(first_row + row_count, kPanelRows));
   const auto find_row = [entries](size_t row) {
     return std::partition_point(entries.begin(), entries.end(),
                                 [row](const OverflowEntry& entry) { return entry.row < row; });
   };
   return {find_row(first_row), find_row(first_row + row_count)};
-}
-
-std::span<const OverflowEntry> PackedMatrixView::GetPanelOverflowEntries(size_t first_row,
-                                                                         size_t row_count) const {
-  if (panel_entry_indexes_ == nullptr) return {};
-  const uint32_t begin = panel_entry_indexes_->at(first_row / kPanelRows);
-  const uint32_t end =
-      panel_entry_indexes_->at(DivideRoundingUp(first_row + row_count, kPanelRows));
-  return overflow_entries_.subspan(begin, end - begin);
 }
 
 template <MatrixValue T>

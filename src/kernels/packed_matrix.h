@@ -34,6 +34,10 @@ struct OverflowEntry {
   int32_t excess;
 };
 
+namespace internal {
+class OverflowIndex;
+}
+
 // A validated view of packed bytes, which must outlive it. Cheap to copy, and thread-safe.
 class PackedMatrixView {
  public:
@@ -49,8 +53,8 @@ class PackedMatrixView {
   int GetValueBits() const { return value_bits_; }
   // Returns the entries of rows [first_row, first_row + row_count), sorted by row, then by column.
   std::span<const OverflowEntry> FindOverflowEntries(size_t first_row, size_t row_count) const;
-  // As above, for the whole panels that hold those rows. Does not read the entries.
-  std::span<const OverflowEntry> GetPanelOverflowEntries(size_t first_row, size_t row_count) const;
+  // Returns null if the matrix has no entries.
+  const internal::OverflowIndex* GetOverflowIndex() const { return overflow_index_.get(); }
   // Returns the stored bytes from where a product that starts at `first_row` begins to read.
   ByteView GetBytesFromRow(size_t first_row) const;
   // Returns an upper bound on the magnitude of a row's product with any int8 vector.
@@ -69,9 +73,7 @@ class PackedMatrixView {
   size_t row_count_ = 0;
   size_t column_count_ = 0;
   int value_bits_ = 0;
-  std::span<const OverflowEntry> overflow_entries_;
-  // The index of each panel's first entry, then the entry count. Null without entries.
-  std::shared_ptr<const std::vector<uint32_t>> panel_entry_indexes_;
+  std::shared_ptr<const internal::OverflowIndex> overflow_index_;
   int64_t result_bound_ = 0;
 };
 
