@@ -65,6 +65,8 @@ void AsioEventLoop::RunLoop() {
   state_->context.restart();
 }
 
+void AsioEventLoop::RunReadyTasks() { state_->context.poll(); }
+
 void AsioEventLoop::StopLoop() { state_->context.stop(); }
 
 void AsioEventLoop::HandleSignal(int signal_number, Task task) {

@@ -24,6 +24,8 @@ class AsioEventLoop final : public EventLoop {
 
   // Runs tasks on the calling thread until StopLoop. It may be called again after it returns.
   void RunLoop();
+  // Runs the tasks and reads the input that are ready, without waiting. Not for use in RunLoop.
+  void RunReadyTasks();
   // Makes the current or next RunLoop return after the running task. Any thread may call this.
   void StopLoop();
   // Runs `task` on the loop each time that the process receives `signal_number`.
