@@ -1,3 +1,5 @@
 find_package(Boost 1.81 CONFIG REQUIRED)
 find_package(OpenSSL REQUIRED)
-codedlm_add_module(net DEPENDS Boost::headers OpenSSL::SSL TEST_DEPENDS codedlm_fakes codedlm_tls)
+pkg_check_modules(gcrypt REQUIRED IMPORTED_TARGET GLOBAL libgcrypt)
+codedlm_add_module(net
+  DEPENDS Boost::headers OpenSSL::SSL PkgConfig::gcrypt TEST_DEPENDS codedlm_fakes codedlm_tls)

@@ -11,7 +11,8 @@ void CheckEncoding(const Frame& frame, ByteView expected) {
   CODEDLM_CHECK(GetEncodedSize(frame) == expected.size());
   std::array<uint8_t, 13> scratch{};
   for (size_t offset = 0; offset < expected.size(); offset += scratch.size()) {
-    const ByteView part = EncodeFramePart(frame, offset, scratch);
+    const auto part = std::span(scratch).first(std::min(scratch.size(), expected.size() - offset));
+    EncodeFramePart(frame, offset, part);
     CODEDLM_CHECK(std::ranges::equal(part, expected.subspan(offset, part.size())));
   }
 }
@@ -20,13 +21,10 @@ void DecodeStream(ByteView stream) {
   FrameDecoder decoder(/*max_header_bytes=*/300, /*max_payload_bytes=*/1000);
   size_t frame_start = 0;
   for (size_t offset = 0; offset < stream.size();) {
-    const std::span<uint8_t> destination = decoder.GetDestination();
-    CODEDLM_CHECK(!destination.empty());
-    const size_t size =
-        std::min({destination.size(), stream.size() - offset, size_t{stream[offset]} + 1});
-    std::copy_n(&stream[offset], size, destination.data());
-    offset += size;
-    const Result<std::optional<Frame>> frame = decoder.CommitBytes(size);
+    const size_t size = std::min(stream.size() - offset, size_t{stream[offset]} + 1);
+    ByteView input = stream.subspan(offset, size);
+    const Result<std::optional<Frame>> frame = decoder.ConsumeBytes(input);
+    offset += size - input.size();
     if (!frame.IsOk()) return;
     if (!frame->has_value()) continue;
     CheckEncoding(**frame, stream.subspan(frame_start, offset - frame_start));

@@ -25,6 +25,7 @@ constexpr int kMaxConsecutiveWrites = 16;
 constexpr int kNotSentLowWaterBytes = 128 << 10;
 constexpr int kMinRetransmissionTimeoutOption = 45;  // TCP_RTO_MIN_US
 constexpr int kMaxAcknowledgementDelayOption = 46;   // TCP_DELACK_MAX_US
+constexpr size_t kShortRecordBytes = 1024;
 constexpr auto kRateWindow = std::chrono::milliseconds(100);
 constexpr uint32_t kRateWindowsPerSecond = std::chrono::seconds(1) / kRateWindow;
 
@@ -35,9 +36,10 @@ TlsConnection::TlsConnection(asio::ip::tcp::socket socket, SSL_CTX& context, Tls
     : socket_(std::move(socket)),
       limits_(limits),
       observer_(&observer),
-      session_(context, side),
+      side_(side),
+      handshake_(context, side),
       handshake_timer_(socket_.get_executor()),
-      input_(kReadBytes),
+      input_buffer_(kReadBytes),
       decoder_(limits.max_header_bytes, limits.max_payload_bytes),
       rate_timer_(socket_.get_executor()) {
   // These fail only on a connection that is already reset, which the first read reports.
@@ -93,7 +95,8 @@ void TlsConnection::CloseConnection(std::string reason) {
   rate_timer_.cancel();
   queue_.clear();
   queued_bytes_ = 0;
-  session_.ConsumeOutput(session_.GetOutput().size());
+  output_.clear();
+  output_offset_ = 0;
   asio::post(socket_.get_executor(), [self = shared_from_this(), reason = std::move(reason)] {
     if (self->observer_ != nullptr) self->observer_->OnClosed(*self, reason);
   });
@@ -105,53 +108,64 @@ void TlsConnection::DetachAndClose() {
 }
 
 void TlsConnection::StartRead() {
-  socket_.async_read_some(asio::buffer(input_.data(), input_.size()),
-                          [self = shared_from_this()](const error_code& error, size_t byte_count) {
-                            if (error) {
-                              self->CloseConnection(error == asio::error::eof
-                                                        ? "the peer closed the connection"
-                                                        : error.message());
-                              return;
-                            }
-                            self->session_.SetInput(ByteView(self->input_).first(byte_count));
-                            self->ProcessInput();
-                          });
+  std::copy(input_.begin(), input_.end(), input_buffer_.data());
+  socket_.async_read_some(
+      asio::buffer(input_buffer_.data() + input_.size(), input_buffer_.size() - input_.size()),
+      [self = shared_from_this()](const error_code& error, size_t byte_count) {
+        if (error) {
+          self->CloseConnection(error == asio::error::eof ? "the peer closed the connection"
+                                                          : error.message());
+          return;
+        }
+        self->input_ = std::span(self->input_buffer_).first(self->input_.size() + byte_count);
+        self->ProcessInput();
+      });
 }
 
 void TlsConnection::ProcessInput() {
-  if (!IsOpen() || !AdvanceHandshake()) return;
-  while (IsOpen() && CheckReceiveRate()) {
-    const Result<size_t> byte_count = session_.DecryptBytes(decoder_.GetDestination());
-    if (!byte_count.IsOk()) return CloseConnection(byte_count.GetStatus().GetMessage());
-    if (*byte_count == 0) return StartRead();
-    Result<std::optional<Frame>> frame = decoder_.CommitBytes(*byte_count);
-    if (!frame.IsOk()) return CloseConnection(frame.GetStatus().GetMessage());
-    if (std::optional<Frame>& complete_frame = *frame) {
-      ++window_frame_count_;
-      if (complete_frame->header == limits_.padding_header && complete_frame->payload->empty())
-        continue;
-      observer_->OnFrame(*this, std::move(*complete_frame));
-    }
+  bool has_input = IsOpen() && (reader_ || AdvanceHandshake());
+  while (has_input && IsOpen()) {
+    if (!CheckReceiveRate()) return;
+    if (plaintext_.empty()) has_input = DecryptRecord();
+    if (!plaintext_.empty()) DecodeFrame();
   }
+  if (IsOpen()) StartRead();
 }
 
 bool TlsConnection::AdvanceHandshake() {
-  if (is_handshake_done_) return true;
-  const Result<bool> is_done = session_.ContinueHandshake();
+  const Result<bool> is_done = handshake_.ProcessInput(input_, output_);
   FlushQueue();  // After an error, this sends the alert that tells the peer the reason.
   if (!is_done.IsOk()) CloseConnection(is_done.GetStatus().GetMessage());
-  if (!IsOpen()) return false;
-  is_handshake_done_ = *is_done;
-  if (is_handshake_done_) {
-    observer_->OnHandshakeDone(*this);
-  } else {
-    StartRead();
-  }
-  return is_handshake_done_;
+  if (!IsOpen() || !*is_done) return false;
+  writer_.emplace(handshake_.GetKeys(side_));
+  reader_.emplace(
+      handshake_.GetKeys(side_ == TlsSide::kClient ? TlsSide::kServer : TlsSide::kClient));
+  observer_->OnHandshakeDone(*this);
+  return true;
+}
+
+bool TlsConnection::DecryptRecord() {
+  if (input_.empty()) return false;
+  const Result<std::optional<ByteView>> record = reader_->ConsumeRecord(input_);
+  if (!record.IsOk()) CloseConnection(record.GetStatus().GetMessage());
+  if (!record.IsOk() || !record->has_value()) return false;
+  plaintext_ = **record;
+  // A record costs CPU time whatever its size.
+  if (plaintext_.size() < kShortRecordBytes) ++window_short_record_count_;
+  return true;
+}
+
+void TlsConnection::DecodeFrame() {
+  Result<std::optional<Frame>> result = decoder_.ConsumeBytes(plaintext_);
+  if (!result.IsOk()) return CloseConnection(result.GetStatus().GetMessage());
+  std::optional<Frame>& frame = *result;
+  if (!frame) return;
+  ++window_frame_count_;
+  if (frame->payload->empty() && frame->header == limits_.padding_header) return;
+  observer_->OnFrame(*this, std::move(*frame));
 }
 
 bool TlsConnection::CheckReceiveRate() {
-  window_short_record_count_ += session_.TakeShortRecordCount();
   const uint32_t limit = DivideRoundingUp(limits_.max_frames_per_second, kRateWindowsPerSecond);
   if (window_frame_count_ < limit && window_short_record_count_ < limit) return true;
   window_frame_count_ = 0;
@@ -184,39 +198,41 @@ void TlsConnection::FlushQueue() {
   if (is_waiting_for_socket_) return;
   for (int write_count = 0; IsOpen() && GetQueuedBytes() > 0; ++write_count) {
     if (write_count == kMaxConsecutiveWrites) return FlushWhenWritable();
-    if (session_.GetOutput().empty()) {
-      const Status status = EncryptQueuedFrames();
-      if (!status.IsOk()) return CloseConnection(status.GetMessage());
-    }
+    if (output_.empty()) EncryptQueuedFrames();
     if (!WriteOutput()) return FlushWhenWritable();
   }
 }
 
-Status TlsConnection::EncryptQueuedFrames() {
-  std::array<uint8_t, TlsSession::kMaxRecordBytes> scratch;  // NOLINT(*-member-init)
-  while (!queue_.empty() && session_.GetOutput().size() < kWriteBytes) {
-    const ByteView part = EncodeFramePart(queue_.front(), front_offset_, scratch);
-    CODEDLM_RETURN_IF_ERROR(session_.EncryptBytes(part));
-    queued_bytes_ -= part.size();
-    front_offset_ += part.size();
-    if (front_offset_ == GetEncodedSize(queue_.front())) {
+void TlsConnection::EncryptQueuedFrames() {
+  while (!queue_.empty() && output_.size() < kWriteBytes) {
+    const Frame& frame = queue_.front();
+    const size_t frame_bytes = GetEncodedSize(frame);
+    const size_t part_bytes = std::min(kMaxRecordContentBytes, frame_bytes - front_offset_);
+    writer_->AppendRecord(output_, part_bytes, [&](std::span<uint8_t> content) {
+      EncodeFramePart(frame, front_offset_, content);
+    });
+    queued_bytes_ -= part_bytes;
+    front_offset_ += part_bytes;
+    if (front_offset_ == frame_bytes) {
       queue_.pop_front();
       front_offset_ = 0;
     }
   }
-  return {};
 }
 
 bool TlsConnection::WriteOutput() {
-  const ByteView output = session_.GetOutput();
+  const ByteView output = ByteView(output_).subspan(output_offset_);
   const ssize_t byte_count = TEMP_FAILURE_RETRY(
       send(socket_.native_handle(), output.data(), output.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
   if (byte_count < 0) {
     if (errno != EAGAIN) CloseConnection(std::generic_category().message(errno));
     return false;
   }
-  session_.ConsumeOutput(byte_count);
-  return session_.GetOutput().empty();
+  output_offset_ += byte_count;
+  if (output_offset_ < output_.size()) return false;
+  output_.clear();
+  output_offset_ = 0;
+  return true;
 }
 
 void TlsConnection::FlushWhenWritable() {

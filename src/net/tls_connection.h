@@ -8,7 +8,7 @@
 
 #include "net/frame_codec.h"
 #include "net/tail_loss_prober.h"
-#include "net/tls_session.h"
+#include "net/tls_handshake.h"
 #include "net/transport_limits.h"
 
 namespace codedlm::net {
@@ -35,14 +35,14 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
 
   // Requires a complete handshake. Writes as much as the socket takes before it returns.
   void SendFrame(Frame frame);
-  size_t GetQueuedBytes() const { return queued_bytes_ + session_.GetOutput().size(); }
+  size_t GetQueuedBytes() const { return queued_bytes_ + output_.size() - output_offset_; }
   // Discards what is queued. Does nothing if the connection is closed.
   void CloseConnection(std::string reason);
   // Closes the connection and cancels all later events.
   void DetachAndClose();
 
   bool IsOpen() const { return socket_.is_open(); }
-  const X509& GetPeerCertificate() const { return session_.GetPeerCertificate(); }
+  const X509& GetPeerCertificate() const { return handshake_.GetPeerCertificate(); }
   const boost::asio::ip::address& GetLocalAddress() const { return local_address_; }
   const boost::asio::ip::address& GetRemoteAddress() const { return remote_address_; }
   uint32_t GetPathMtu() const { return path_mtu_; }
@@ -51,15 +51,17 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void ConfigureSocket();
   void StartRead();
   void ProcessInput();
-  // Returns whether application data can be read.
+  // Both return false if they need more input, or have closed the connection.
+  bool DecryptRecord();
   bool AdvanceHandshake();
+  void DecodeFrame();
   // Returns whether the receive rate is within its limit; if not, schedules ProcessInput.
   bool CheckReceiveRate();
   void EnqueueFrame(Frame frame);
   void FlushQueue();
   // Encrypts queued frames up to the size of one write.
-  Status EncryptQueuedFrames();
-  // Returns whether the socket took all of the session's output.
+  void EncryptQueuedFrames();
+  // Returns whether the socket took all of the output.
   bool WriteOutput();
   void FlushWhenWritable();
 
@@ -69,11 +71,14 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   uint32_t path_mtu_ = 0;
   const TransportLimits limits_;
   Observer* observer_;
-  TlsSession session_;
-  bool is_handshake_done_ = false;
+  TlsSide side_;
+  TlsHandshake handshake_;
   boost::asio::steady_timer handshake_timer_;
 
-  Bytes input_;
+  Bytes input_buffer_;
+  std::span<uint8_t> input_;            // The part of input_buffer_ that is not yet decrypted.
+  ByteView plaintext_;                  // The part that is decrypted, and not yet decoded.
+  std::optional<RecordReader> reader_;  // Set by the handshake, as is writer_.
   FrameDecoder decoder_;
   boost::asio::steady_timer rate_timer_;
   TimePoint rate_window_start_;
@@ -83,6 +88,9 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   std::deque<Frame> queue_;
   size_t front_offset_ = 0;  // The bytes of queue_.front() that are encrypted.
   size_t queued_bytes_ = 0;  // Not yet encrypted.
+  std::optional<RecordWriter> writer_;
+  Bytes output_;
+  size_t output_offset_ = 0;  // The bytes of output_ that the socket has taken.
   bool is_waiting_for_socket_ = false;
   std::optional<TailLossProber> prober_;
 };

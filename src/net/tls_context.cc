@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "base/digest.h"
+#include "net/ciphers.h"
 
 namespace codedlm::net {
 namespace {
@@ -20,25 +21,23 @@ constexpr int kMaxCertificateChainBytes = 8192;
 constexpr std::string_view kGenerationInfix = "-generation-";
 
 // Returns the shortest of several times to encrypt one TLS record.
-std::chrono::nanoseconds TimeCipher(const EVP_CIPHER* cipher) {
+std::chrono::nanoseconds TimeCipher(AeadAlgorithm algorithm) {
   constexpr int kRepetitionCount = 16;
   std::array<uint8_t, SSL3_RT_MAX_PLAIN_LENGTH> record{};
-  const OpenSslPointer<EVP_CIPHER_CTX> context(EVP_CIPHER_CTX_new());
-  CODEDLM_CHECK(EVP_EncryptInit(context.get(), cipher, record.data(), record.data()) == 1);
+  AeadCipher cipher(algorithm, std::span(record).first(GetKeySize(algorithm)));
   auto shortest_time = std::chrono::nanoseconds::max();
   for (int repetition = 0; repetition < kRepetitionCount; ++repetition) {
     const auto start = std::chrono::steady_clock::now();
-    int size = 0;
-    EVP_EncryptUpdate(context.get(), record.data(), &size, record.data(), record.size());
+    cipher.SealMessage({}, std::span(record).first(1), record);
     shortest_time = std::min(shortest_time, std::chrono::steady_clock::now() - start);
   }
   return shortest_time;
 }
 
-// CPU flags do not tell: ChaCha20 wins without AES instructions, as on a Raspberry Pi 4, but also
-// on some processors that have them (journal/transport.md).
+// ChaCha20 wins without AES instructions, as on a Raspberry Pi 4.
 bool IsAesFasterThanChaCha() {
-  static const bool kIsFaster = TimeCipher(EVP_aes_128_gcm()) < TimeCipher(EVP_chacha20_poly1305());
+  static const bool kIsFaster =
+      TimeCipher(AeadAlgorithm::kAes128Ocb) < TimeCipher(AeadAlgorithm::kChaCha20Poly1305);
   return kIsFaster;
 }
 

@@ -1,6 +1,7 @@
 #include "net/multicast/multicast_message.h"
 
 #include <bit>
+#include <cstring>
 
 #include "base/random.h"
 #include "base/status.h"
@@ -8,6 +9,9 @@
 
 namespace codedlm::net {
 namespace {
+
+// One call of the random generator costs as much as sealing six entries.
+constexpr size_t kKeysPerDraw = 256;
 
 struct Descriptor {
   Digest digest{};
@@ -44,41 +48,10 @@ Bytes AllocateDatagrams(uint32_t stream_id, uint64_t message_number, size_t tota
   return datagrams;
 }
 
-// Each key encrypts one message, so the counter starts at zero.
-OpenSslPointer<EVP_CIPHER_CTX> CreateMessageCipher(const MulticastKey& key) {
-  static const EVP_CIPHER* const kCipher = EVP_CIPHER_fetch(nullptr, "AES-128-CTR", nullptr);
-  constexpr std::array<uint8_t, 16> kCounter{};
-  OpenSslPointer<EVP_CIPHER_CTX> context(EVP_CIPHER_CTX_new());
-  CODEDLM_CHECK(EVP_EncryptInit_ex2(context.get(), kCipher, key.data(), kCounter.data(), nullptr) ==
-                1);
-  return context;
-}
-
-// With AES-GCM, a null `output` makes `input` associated data.
-void ApplyCipher(EVP_CIPHER_CTX& context, ByteView input, void* output) {
-  int size = 0;
-  CODEDLM_CHECK(input.empty() ||
-                EVP_CipherUpdate(&context, static_cast<uint8_t*>(output), &size, input.data(),
-                                 static_cast<int>(input.size())) == 1);
-}
-
-// Writes the ciphertext into the bodies from `body_offset` on, and returns its digest.
-Digest EncryptFrame(const Frame& frame, const MulticastKey& key, size_t body_offset,
-                    Bytes& datagrams) {
-  const OpenSslPointer<EVP_CIPHER_CTX> cipher = CreateMessageCipher(key);
-  Hasher hasher;
-  for (ByteView plaintext : {ViewBytes(frame.header), ViewPayload(frame)}) {
-    while (!plaintext.empty()) {
-      const size_t index = body_offset / kMaxBodyBytes;
-      const size_t size = std::min(plaintext.size(), (index + 1) * kMaxBodyBytes - body_offset);
-      uint8_t* ciphertext = &datagrams[body_offset + (index + 1) * sizeof(DatagramHeader)];
-      ApplyCipher(*cipher, plaintext.first(size), ciphertext);
-      hasher.AddBytes({ciphertext, size});
-      plaintext = plaintext.subspan(size);
-      body_offset += size;
-    }
-  }
-  return hasher.FinishDigest();
+AeadNonce MakeEntryNonce(uint64_t message_number) {
+  AeadNonce nonce{};
+  std::memcpy(nonce.data(), &message_number, sizeof(message_number));
+  return nonce;
 }
 
 }  // namespace
@@ -107,46 +80,56 @@ Bytes EncodeProbe(uint32_t stream_id) {
   return datagrams;
 }
 
-RecipientCipher::RecipientCipher(const MulticastKey& key) : context_(EVP_CIPHER_CTX_new()) {
-  CODEDLM_CHECK(EVP_EncryptInit(context_.get(), EVP_aes_128_gcm(), key.data(), nullptr) == 1);
-}
-
-void RecipientCipher::StartOperation(uint64_t message_number, ByteView descriptor,
-                                     bool is_sealing) {
-  std::array<uint8_t, 12> nonce{};
-  std::memcpy(nonce.data(), &message_number, sizeof(message_number));
-  CODEDLM_CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, nonce.data(),
-                                   is_sealing ? 1 : 0, nullptr) == 1);
-  ApplyCipher(*context_, descriptor, nullptr);
-}
-
 void RecipientCipher::SealEntry(uint64_t message_number, ByteView descriptor, const Entry& entry,
                                 std::span<uint8_t> sealed) {
-  StartOperation(message_number, descriptor, /*is_sealing=*/true);
-  ApplyCipher(*context_, ViewObject(entry), sealed.data());
-  uint8_t* tag = &sealed[sizeof(entry)];
-  int size = 0;
-  CODEDLM_CHECK(EVP_CipherFinal_ex(context_.get(), tag, &size) == 1 &&
-                EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
+  std::memcpy(sealed.data(), &entry, sizeof(entry));
+  cipher_.SealMessage(MakeEntryNonce(message_number), descriptor, sealed);
 }
 
 std::optional<RecipientCipher::Entry> RecipientCipher::OpenEntry(uint64_t message_number,
                                                                  ByteView descriptor,
                                                                  ByteView sealed) {
-  StartOperation(message_number, descriptor, /*is_sealing=*/false);
+  std::array<uint8_t, kSealedBytes> message{};
+  std::memcpy(message.data(), sealed.data(), message.size());
+  if (!cipher_.OpenMessage(MakeEntryNonce(message_number), descriptor, message)) {
+    return std::nullopt;
+  }
   Entry entry;
-  ApplyCipher(*context_, sealed.first(sizeof(entry)), &entry);
-  std::array<uint8_t, kTagBytes> tag{};
-  std::memcpy(tag.data(), &sealed[sizeof(entry)], tag.size());
-  int size = 0;
-  const bool is_authentic =
-      EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag.data()) == 1 &&
-      EVP_CipherFinal_ex(context_.get(), tag.data(), &size) == 1;
-  return is_authentic ? std::optional(entry) : std::nullopt;
+  std::memcpy(&entry, message.data(), sizeof(entry));
+  return entry;
 }
 
-Bytes EncodeMessage(uint32_t stream_id, uint64_t message_number, const Frame& frame,
-                    std::span<const Recipient> recipients) {
+MulticastKey MessageEncoder::DrawMessageKey() {
+  if (unused_keys_.empty()) {
+    unused_keys_.resize(kKeysPerDraw);
+    FillSecureRandom(
+        {reinterpret_cast<uint8_t*>(unused_keys_.data()), kKeysPerDraw * sizeof(MulticastKey)});
+  }
+  const MulticastKey key = unused_keys_.back();
+  unused_keys_.pop_back();
+  return key;
+}
+
+Digest MessageEncoder::EncryptFrame(const Frame& frame, const MulticastKey& key, size_t body_offset,
+                                    Bytes& datagrams) {
+  cipher_.StartStream(key);
+  hasher_.StartStream();
+  for (ByteView plaintext : {ViewBytes(frame.header), ViewPayload(frame)}) {
+    while (!plaintext.empty()) {
+      const size_t index = body_offset / kMaxBodyBytes;
+      const size_t size = std::min(plaintext.size(), (index + 1) * kMaxBodyBytes - body_offset);
+      uint8_t* ciphertext = &datagrams[body_offset + (index + 1) * sizeof(DatagramHeader)];
+      cipher_.TransformBytes(plaintext.first(size), ciphertext);
+      hasher_.AddBytes({ciphertext, size});
+      plaintext = plaintext.subspan(size);
+      body_offset += size;
+    }
+  }
+  return hasher_.FinishDigest();
+}
+
+Bytes MessageEncoder::EncodeMessage(uint32_t stream_id, uint64_t message_number, const Frame& frame,
+                                    std::span<const Recipient> recipients) {
   Descriptor descriptor{.header_bytes = static_cast<uint32_t>(frame.header.size()),
                         .payload_bytes = static_cast<uint32_t>(ViewPayload(frame).size())};
   for (const Recipient& recipient : recipients) descriptor.recipient_mask |= 1U << recipient.index;
@@ -154,8 +137,7 @@ Bytes EncodeMessage(uint32_t stream_id, uint64_t message_number, const Frame& fr
   Bytes datagrams =
       AllocateDatagrams(stream_id, message_number,
                         preamble_bytes + descriptor.header_bytes + descriptor.payload_bytes);
-  MulticastKey key{};
-  FillSecureRandom(key);
+  const MulticastKey key = DrawMessageKey();
   descriptor.digest = EncryptFrame(frame, key, preamble_bytes, datagrams);
 
   const std::span<uint8_t> preamble(&datagrams[sizeof(DatagramHeader)], preamble_bytes);
@@ -169,16 +151,15 @@ Bytes EncodeMessage(uint32_t stream_id, uint64_t message_number, const Frame& fr
   return datagrams;
 }
 
-std::unique_ptr<MessageAssembler> MessageAssembler::OpenMessage(const Datagram& first,
-                                                                uint32_t recipient_index,
-                                                                RecipientCipher& cipher) {
+bool MessageAssembler::OpenMessage(const Datagram& first, uint32_t recipient_index,
+                                   RecipientCipher& cipher) {
   Descriptor descriptor;
-  if (first.body.size() < sizeof(descriptor)) return nullptr;
+  if (first.body.size() < sizeof(descriptor)) return false;
   std::memcpy(&descriptor, first.body.data(), sizeof(descriptor));
   const uint32_t own_bit = 1U << recipient_index;
   const size_t preamble_bytes = GetPreambleSize(std::popcount(descriptor.recipient_mask));
   if ((descriptor.recipient_mask & own_bit) == 0 || first.body.size() < preamble_bytes) {
-    return nullptr;
+    return false;
   }
   const size_t rank = std::popcount(descriptor.recipient_mask & (own_bit - 1));
   const std::optional<RecipientCipher::Entry> entry =
@@ -186,23 +167,23 @@ std::unique_ptr<MessageAssembler> MessageAssembler::OpenMessage(const Datagram& 
                        first.body.subspan(GetPreambleSize(rank), RecipientCipher::kSealedBytes));
   if (!entry ||
       size_t{descriptor.header_bytes} + descriptor.payload_bytes > kMaxMulticastFrameBytes) {
-    return nullptr;
+    return false;
   }
-  return std::make_unique<MessageAssembler>(*entry, descriptor.digest, preamble_bytes,
-                                            descriptor.header_bytes, descriptor.payload_bytes);
+  sequence_ = entry->sequence;
+  forward_mask_ = entry->forward_mask;
+  digest_ = descriptor.digest;
+  preamble_bytes_ = preamble_bytes;
+  total_bytes_ = preamble_bytes + descriptor.header_bytes + descriptor.payload_bytes;
+  datagram_count_ = static_cast<uint32_t>(DivideRoundingUp(total_bytes_, kMaxBodyBytes));
+  next_index_ = 0;
+  early_bodies_.clear();
+  hasher_.StartStream();
+  cipher_.StartStream(entry->message_key);
+  header_.assign(descriptor.header_bytes, '\0');
+  payload_ = Bytes(descriptor.payload_bytes);
+  plaintext_offset_ = 0;
+  return true;
 }
-
-MessageAssembler::MessageAssembler(const RecipientCipher::Entry& entry, const Digest& digest,
-                                   size_t preamble_bytes, size_t header_bytes, size_t payload_bytes)
-    : sequence_(entry.sequence),
-      forward_mask_(entry.forward_mask),
-      digest_(digest),
-      preamble_bytes_(preamble_bytes),
-      total_bytes_(preamble_bytes + header_bytes + payload_bytes),
-      datagram_count_(static_cast<uint32_t>(DivideRoundingUp(total_bytes_, kMaxBodyBytes))),
-      cipher_(CreateMessageCipher(entry.message_key)),
-      header_(header_bytes, '\0'),
-      payload_(payload_bytes) {}
 
 size_t MessageAssembler::GetBodySize(uint32_t index) const {
   return index < datagram_count_ ? std::min(kMaxBodyBytes, total_bytes_ - index * kMaxBodyBytes)
@@ -228,12 +209,12 @@ void MessageAssembler::ProcessBody(ByteView body) {
   hasher_.AddBytes(body);
   if (plaintext_offset_ < header_.size()) {
     const size_t size = std::min(body.size(), header_.size() - plaintext_offset_);
-    ApplyCipher(*cipher_, body.first(size), &header_[plaintext_offset_]);
+    cipher_.TransformBytes(body.first(size), &header_[plaintext_offset_]);
     plaintext_offset_ += size;
     body = body.subspan(size);
   }
   if (body.empty()) return;
-  ApplyCipher(*cipher_, body, &payload_[plaintext_offset_ - header_.size()]);
+  cipher_.TransformBytes(body, &payload_[plaintext_offset_ - header_.size()]);
   plaintext_offset_ += body.size();
 }
 

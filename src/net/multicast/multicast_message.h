@@ -8,7 +8,7 @@
 
 #include "base/digest.h"
 #include "base/transport.h"
-#include "net/openssl_pointer.h"
+#include "net/ciphers.h"
 
 namespace codedlm::net {
 
@@ -28,7 +28,7 @@ inline constexpr size_t kMaxMulticastFrameBytes = 16 << 20;
 inline constexpr uint32_t kMaxRecipientCount = 32;
 inline constexpr uint64_t kProbeMessageNumber = 0;
 
-using MulticastKey = std::array<uint8_t, 16>;
+using MulticastKey = CounterCipher::Key;
 
 struct DatagramHeader {
   uint32_t stream_id = 0;  // Random, to tell senders apart.
@@ -60,10 +60,9 @@ class RecipientCipher {
     MulticastKey message_key{};
     uint32_t forward_mask = 0;
   };
-  static constexpr size_t kTagBytes = 16;
-  static constexpr size_t kSealedBytes = sizeof(Entry) + kTagBytes;
+  static constexpr size_t kSealedBytes = sizeof(Entry) + kAeadTagBytes;
 
-  explicit RecipientCipher(const MulticastKey& key);
+  explicit RecipientCipher(const MulticastKey& key) : cipher_(AeadAlgorithm::kAes128Gcm, key) {}
 
   // `sealed` has kSealedBytes.
   void SealEntry(uint64_t message_number, ByteView descriptor, const Entry& entry,
@@ -71,9 +70,7 @@ class RecipientCipher {
   std::optional<Entry> OpenEntry(uint64_t message_number, ByteView descriptor, ByteView sealed);
 
  private:
-  void StartOperation(uint64_t message_number, ByteView descriptor, bool is_sealing);
-
-  OpenSslPointer<EVP_CIPHER_CTX> context_;
+  AeadCipher cipher_;
 };
 
 struct Recipient {
@@ -83,22 +80,32 @@ struct Recipient {
   uint32_t forward_mask = 0;  // The recipients to which this one relays the datagrams.
 };
 
-// Returns the concatenated datagrams. `recipients` ascend by index, and `frame` has at most
-// kMaxMulticastFrameBytes.
-Bytes EncodeMessage(uint32_t stream_id, uint64_t message_number, const Frame& frame,
-                    std::span<const Recipient> recipients);
+class MessageEncoder {
+ public:
+  // Returns the concatenated datagrams. `recipients` ascend by index, and `frame` has at most
+  // kMaxMulticastFrameBytes.
+  Bytes EncodeMessage(uint32_t stream_id, uint64_t message_number, const Frame& frame,
+                      std::span<const Recipient> recipients);
+
+ private:
+  MulticastKey DrawMessageKey();
+  // Writes the ciphertext into the bodies from `body_offset` on, and returns its digest.
+  Digest EncryptFrame(const Frame& frame, const MulticastKey& key, size_t body_offset,
+                      Bytes& datagrams);
+
+  std::vector<MulticastKey> unused_keys_;
+  CounterCipher cipher_;
+  StreamHasher hasher_;
+};
 
 // Rebuilds one frame from untrusted datagrams, hashing and decrypting them as they arrive.
 class MessageAssembler {
  public:
-  // Returns null unless `first`, a datagram of index 0, has an authentic entry for the recipient.
-  // The caller then passes `first` to AddDatagram too.
-  static std::unique_ptr<MessageAssembler> OpenMessage(const Datagram& first,
-                                                       uint32_t recipient_index,
-                                                       RecipientCipher& cipher);
-
-  MessageAssembler(const RecipientCipher::Entry& entry, const Digest& digest, size_t preamble_bytes,
-                   size_t header_bytes, size_t payload_bytes);
+  // Discards any earlier message. Returns false unless `first`, a datagram of index 0, has an
+  // authentic entry for the recipient. The other methods require success, after which the caller
+  // passes `first` to AddDatagram too.
+  [[nodiscard]] bool OpenMessage(const Datagram& first, uint32_t recipient_index,
+                                 RecipientCipher& cipher);
 
   uint64_t GetSequence() const { return sequence_; }
   uint32_t GetDatagramCount() const { return datagram_count_; }
@@ -115,16 +122,16 @@ class MessageAssembler {
  private:
   void ProcessBody(ByteView body);
 
-  uint64_t sequence_;
-  uint32_t forward_mask_;
-  Digest digest_;
-  size_t preamble_bytes_;  // The descriptor and the entries.
-  size_t total_bytes_;
-  uint32_t datagram_count_;
+  uint64_t sequence_ = 0;
+  uint32_t forward_mask_ = 0;
+  Digest digest_{};
+  size_t preamble_bytes_ = 0;  // The descriptor and the entries.
+  size_t total_bytes_ = 0;
+  uint32_t datagram_count_ = 0;
   uint32_t next_index_ = 0;                 // All lower indexes are processed.
   std::map<uint32_t, Bytes> early_bodies_;  // By index.
-  Hasher hasher_;
-  OpenSslPointer<EVP_CIPHER_CTX> cipher_;
+  StreamHasher hasher_;
+  CounterCipher cipher_;
   std::string header_;
   Bytes payload_;
   size_t plaintext_offset_ = 0;

@@ -175,7 +175,7 @@ void MulticastReceiver::AssembleDatagram(Peer& peer, Datagram datagram) {
   }
   if (!assembler.IsComplete()) return;
   std::optional<Frame> frame = assembler.FinishFrame();
-  peer.assemblers.erase(entry);
+  spare_assembler_ = std::move(peer.assemblers.extract(entry).mapped());
   if (frame) {
     StoreFrame(peer, sequence, std::move(*frame));
   } else {
@@ -184,16 +184,17 @@ void MulticastReceiver::AssembleDatagram(Peer& peer, Datagram datagram) {
 }
 
 void MulticastReceiver::OpenMessage(Peer& peer, const Datagram& first) {
-  std::unique_ptr<MessageAssembler> assembler =
-      MessageAssembler::OpenMessage(first, peer.recipient_index, *peer.cipher);
-  if (!assembler) return;
-  peer.last_message_time = loop_.GetTime();
-  peer.repair_timeout.RecordFirstDatagram(assembler->GetSequence(), loop_.GetTime());
-  if (assembler->GetSequence() < peer.delivered_count) return;
-  PendingFrame& pending = peer.pending[assembler->GetSequence()];
+  if (!spare_assembler_) spare_assembler_ = std::make_unique<MessageAssembler>();
+  if (!spare_assembler_->OpenMessage(first, peer.recipient_index, *peer.cipher)) return;
+  const uint64_t sequence = spare_assembler_->GetSequence();
+  const TimePoint now = loop_.GetTime();
+  peer.last_message_time = now;
+  peer.repair_timeout.RecordFirstDatagram(sequence, now);
+  if (sequence < peer.delivered_count) return;
+  PendingFrame& pending = peer.pending[sequence];
   if (pending.frame || pending.message_number) return;
   pending.message_number = first.header.message_number;
-  peer.assemblers.emplace(first.header.message_number, std::move(assembler));
+  peer.assemblers.emplace(first.header.message_number, std::move(spare_assembler_));
 }
 
 void MulticastReceiver::QueueForForwarding(Peer& peer, const Datagram& datagram,

@@ -103,6 +103,8 @@ class MulticastReceiver final : public Transport, private TransportHandler {
   ReceiverSocketOpener open_socket_;
   TransportHandler* handler_ = nullptr;
   std::map<uint32_t, Peer> peers_;  // The connected ones.
+  // The last finished one, whose cipher and hash contexts the next message reuses.
+  std::unique_ptr<MessageAssembler> spare_assembler_;
 };
 
 }  // namespace codedlm::net

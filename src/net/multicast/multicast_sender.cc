@@ -74,14 +74,15 @@ uint32_t MulticastSender::SendToMany(uint32_t peer_mask, const Frame& frame, boo
   std::vector<Recipient> recipients = SelectRecipients(peer_mask, Mode::kMulticast);
   if (recipients.size() < 2) recipients.clear();
   if (!recipients.empty()) destinations.push_back(*options_.group);
+  for (const Recipient& recipient : recipients) peer_mask &= ~(1U << recipient.index);
   if (allows_relays && frame_bytes >= kMinRelayedFrameBytes) {
     for (const Recipient& recipient : PlanRelays(peer_mask)) {
+      peer_mask &= ~(1U << recipient.index);
       recipients.push_back(recipient);
       if (recipient.forward_mask != 0)
         destinations.push_back(*peers_[recipient.index]->relay_address);
     }
   }
-  for (const Recipient& recipient : recipients) peer_mask &= ~(1U << recipient.index);
   const auto copy_count = static_cast<uint32_t>(destinations.size());
   if (copy_count > 0) SendMessage(frame, std::move(recipients), std::move(destinations));
   return copy_count + Transport::SendToMany(peer_mask, frame, allows_relays);
@@ -100,10 +101,11 @@ void MulticastSender::CloseConnection(uint32_t peer_index) {
 
 std::vector<Recipient> MulticastSender::SelectRecipients(uint32_t peer_mask, Mode mode) {
   std::vector<Recipient> recipients;
-  for (uint32_t index = 0; index < peers_.size(); ++index) {
+  recipients.reserve(std::popcount(peer_mask));
+  for (; peer_mask != 0; peer_mask &= peer_mask - 1) {
+    const uint32_t index = std::countr_zero(peer_mask);
     std::optional<Peer>& peer = peers_[index];
-    if ((peer_mask >> index & 1) != 0 && peer && peer->mode == mode &&
-        peer->unacknowledged_bytes < kMaxUnacknowledgedBytes &&
+    if (peer && peer->mode == mode && peer->unacknowledged_bytes < kMaxUnacknowledgedBytes &&
         peer->unacknowledged.size() < kMaxUnacknowledgedFrames) {
       recipients.push_back({index, peer->next_sequence, &peer->cipher});
     }
@@ -136,8 +138,8 @@ void MulticastSender::SendMessage(const Frame& frame, std::vector<Recipient> rec
   std::ranges::sort(recipients, {}, &Recipient::index);
   const auto message = std::make_shared<Message>();
   message->frame = frame;
-  message->datagrams =
-      MakeSharedBytes(EncodeMessage(stream_id_, ++last_message_number_, frame, recipients));
+  message->datagrams = MakeSharedBytes(
+      encoder_.EncodeMessage(stream_id_, ++last_message_number_, frame, recipients));
   message->send_time = loop_.GetTime();
   SubmitDatagrams(last_message_number_ < parity_end_
                       ? MakeSharedBytes(InsertParityDatagrams(*message->datagrams))

@@ -116,6 +116,7 @@ class MulticastSender final : public Transport, private TransportHandler {
   const FanOutOptions options_;
   TransportHandler* handler_ = nullptr;
   std::array<std::optional<Peer>, kMaxRecipientCount> peers_;  // Set while connected.
+  MessageEncoder encoder_;
   uint32_t stream_id_ = 0;
   uint64_t last_message_number_ = kProbeMessageNumber;
   uint64_t submitted_bytes_ = 0;

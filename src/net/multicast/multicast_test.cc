@@ -259,18 +259,19 @@ TEST(MulticastTest, ClosesAPeerThatAsksForMoreRepairThanAnyLossExplains) {
 TEST(MulticastMessageTest, ARecipientCannotForgeAFrameForAnother) {
   RecipientCipher victim({1});
   RecipientCipher forger({2});
+  MessageEncoder encoder;
+  MessageAssembler assembler;
   const auto open = [&](const Bytes& bytes) -> std::optional<Frame> {
     ByteView view = bytes;
     const Datagram datagram = *ConsumeDatagram(view);
-    const auto assembler = MessageAssembler::OpenMessage(datagram, 0, victim);
-    if (!assembler) return std::nullopt;
-    assembler->AddDatagram(datagram);
-    return assembler->IsComplete() ? assembler->FinishFrame() : std::nullopt;
+    if (!assembler.OpenMessage(datagram, 0, victim)) return std::nullopt;
+    assembler.AddDatagram(datagram);
+    return assembler.IsComplete() ? assembler.FinishFrame() : std::nullopt;
   };
   const Frame frame{"header", testing::MakeRandomPayload(20, 1)};
-  const Bytes authentic = EncodeMessage(7, 1, frame, std::array{Recipient{0, 5, &victim}});
+  const Bytes authentic = encoder.EncodeMessage(7, 1, frame, std::array{Recipient{0, 5, &victim}});
   EXPECT_EQ(open(authentic)->header, "header");
-  EXPECT_FALSE(open(EncodeMessage(7, 1, frame, std::array{Recipient{0, 5, &forger}})));
+  EXPECT_FALSE(open(encoder.EncodeMessage(7, 1, frame, std::array{Recipient{0, 5, &forger}})));
   for (size_t offset = offsetof(DatagramHeader, index); offset < authentic.size(); ++offset) {
     Bytes altered = authentic;
     altered[offset] ^= 1;
