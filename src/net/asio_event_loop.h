@@ -8,7 +8,11 @@
 
 namespace codedlm::net {
 
-// The production EventLoop: one Asio io_context, run by one thread, and one background thread.
+class SocketPoller;
+
+// The production EventLoop, run by one thread, with one background thread. Each turn reads the
+// transports' sockets, and then runs Asio's handlers, posted tasks, timers and tasks of zero delay.
+// It sleeps in its Asio io_context.
 class AsioEventLoop final : public EventLoop {
  public:
   AsioEventLoop();
@@ -17,6 +21,8 @@ class AsioEventLoop final : public EventLoop {
 
   // For sockets and timers whose handlers run on this loop. Destroy them before the loop.
   boost::asio::io_context& GetIoContext();
+  // For the sockets that carry rounds. The same rule applies.
+  SocketPoller& GetPoller();
 
   // After each task, RunLoop polls for this long before it sleeps. That saves the next event's
   // wake-up, and wastes a core that another process could use. The default is zero.
@@ -24,8 +30,9 @@ class AsioEventLoop final : public EventLoop {
 
   // Runs tasks on the calling thread until StopLoop. It may be called again after it returns.
   void RunLoop();
-  // Runs the tasks and reads the input that are ready, without waiting. Not for use in RunLoop.
-  void RunReadyTasks();
+  // In place of RunLoop: runs one turn, or if nothing is ready, waits at most `timeout` for an
+  // event. It discards a request to stop.
+  void RunReadyTasks(Duration timeout = {});
   // Makes the current or next RunLoop return after the running task. Any thread may call this.
   void StopLoop();
   // Runs `task` on the loop each time that the process receives `signal_number`.

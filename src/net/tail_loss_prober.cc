@@ -1,5 +1,8 @@
 #include "net/tail_loss_prober.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <array>
 
 namespace codedlm::net {
@@ -32,7 +35,7 @@ TcpStatistics ReadTcpStatistics(int descriptor) {
 
 void TailLossProber::RecordWrite() {
   if (++write_count_ % kSampledWriteCount == 0) {
-    const TcpStatistics statistics = ReadTcpStatistics(socket_.native_handle());
+    const TcpStatistics statistics = ReadTcpStatistics(socket_.GetDescriptor());
     if (static_cast<int32_t>(statistics.loss_count - loss_count_) >= 2) {
       remaining_write_count_ = kProbedWriteCount;
     }
@@ -47,10 +50,9 @@ void TailLossProber::RecordWrite() {
 
 // Later probes reveal the loss of a probe or of a retransmission.
 void TailLossProber::ScheduleProbe(Duration delay, int probe_index) {
-  timer_.expires_after(delay);
-  timer_.async_wait(guard_.WrapCallback([this, probe_index](boost::system::error_code error) {
-    if (error) return;
-    const TcpStatistics statistics = ReadTcpStatistics(socket_.native_handle());
+  loop_.ScheduleTask(delay, guard_.WrapCallback([this, probe_index, number = ++timer_number_] {
+    if (number != timer_number_) return;
+    const TcpStatistics statistics = ReadTcpStatistics(socket_.GetDescriptor());
     if (statistics.unacknowledged_count == 0) return;
     send_probe_();
     if (probe_index + 1 == kMaxProbeCount) return;

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <functional>
 
 #include "base/event_loop.h"
+#include "net/socket_poller.h"
 
 namespace codedlm::net {
 
@@ -14,8 +13,8 @@ namespace codedlm::net {
 class TailLossProber {
  public:
   // `send_probe` writes bytes that the peer ignores.
-  TailLossProber(boost::asio::ip::tcp::socket& socket, std::function<void()> send_probe)
-      : socket_(socket), send_probe_(std::move(send_probe)), timer_(socket.get_executor()) {}
+  TailLossProber(EventLoop& loop, const PolledSocket& socket, std::function<void()> send_probe)
+      : loop_(loop), socket_(socket), send_probe_(std::move(send_probe)) {}
 
   // Call after each write that is not a probe.
   void RecordWrite();
@@ -23,9 +22,10 @@ class TailLossProber {
  private:
   void ScheduleProbe(Duration delay, int probe_index);
 
-  boost::asio::ip::tcp::socket& socket_;
+  EventLoop& loop_;
+  const PolledSocket& socket_;
   std::function<void()> send_probe_;
-  boost::asio::steady_timer timer_;
+  uint64_t timer_number_ = 0;  // Only the last timer has an effect.
   uint32_t write_count_ = 0;
   uint32_t loss_count_ = 0;
   uint32_t remaining_write_count_ = 0;  // Of the writes that get probes.

@@ -3,8 +3,6 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
-#include <array>
-#include <boost/asio/post.hpp>
 #include <system_error>
 
 #include "net/tcp_keep_alive.h"
@@ -29,30 +27,36 @@ constexpr size_t kShortRecordBytes = 1024;
 constexpr auto kRateWindow = std::chrono::milliseconds(100);
 constexpr uint32_t kRateWindowsPerSecond = std::chrono::seconds(1) / kRateWindow;
 
+// This fails only on a connection that is already reset, which the first read reports.
+asio::ip::address GetAddress(const asio::ip::tcp::socket& socket, bool is_local) {
+  error_code ignored;
+  return (is_local ? socket.local_endpoint(ignored) : socket.remote_endpoint(ignored)).address();
+}
+
 }  // namespace
 
-TlsConnection::TlsConnection(asio::ip::tcp::socket socket, SSL_CTX& context, TlsSide side,
-                             const TransportLimits& limits, Observer& observer)
-    : socket_(std::move(socket)),
+TlsConnection::TlsConnection(AsioEventLoop& loop, asio::ip::tcp::socket socket, SSL_CTX& context,
+                             TlsSide side, const TransportLimits& limits, Observer& observer)
+    : loop_(loop),
+      local_address_(GetAddress(socket, /*is_local=*/true)),
+      remote_address_(GetAddress(socket, /*is_local=*/false)),
+      socket_(loop.GetPoller(), socket.release(),
+              [this](bool is_readable, bool is_writable) {
+                HandleSocketEvent(is_readable, is_writable);
+              }),
       limits_(limits),
       observer_(&observer),
       side_(side),
       handshake_(context, side),
-      handshake_timer_(socket_.get_executor()),
       input_buffer_(kReadBytes),
-      decoder_(limits.max_header_bytes, limits.max_payload_bytes),
-      rate_timer_(socket_.get_executor()) {
-  // These fail only on a connection that is already reset, which the first read reports.
-  error_code ignored;
-  local_address_ = socket_.local_endpoint(ignored).address();
-  remote_address_ = socket_.remote_endpoint(ignored).address();
+      decoder_(limits.max_header_bytes, limits.max_payload_bytes) {
   tcp_info info{};
   socklen_t info_size = sizeof(info);
-  getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &info_size);
+  getsockopt(socket_.GetDescriptor(), IPPROTO_TCP, TCP_INFO, &info, &info_size);
   path_mtu_ = info.tcpi_pmtu;
   ConfigureSocket();
   if (limits.padding_header) {
-    prober_.emplace(socket_, [this, header = *limits.padding_header] {
+    prober_.emplace(loop, socket_, [this, header = *limits.padding_header] {
       EnqueueFrame({header, nullptr});
     });
   }
@@ -60,44 +64,43 @@ TlsConnection::TlsConnection(asio::ip::tcp::socket socket, SSL_CTX& context, Tls
 
 void TlsConnection::ConfigureSocket() {
   const auto set_option = [this](int level, int name, int value) {
-    setsockopt(socket_.native_handle(), level, name, &value, sizeof(value));
+    setsockopt(socket_.GetDescriptor(), level, name, &value, sizeof(value));
   };
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kNotSentLowWaterBytes);
   // CUBIC takes random loss for congestion. This needs the tcp_bbr module, which the package loads.
   constexpr std::string_view kAlgorithm = "bbr";
-  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(),
+  setsockopt(socket_.GetDescriptor(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(),
              kAlgorithm.size());
   // Linux 6.15 and later accept these in place of 200 and 40 ms.
   set_option(IPPROTO_TCP, kMinRetransmissionTimeoutOption, 20'000);
   set_option(IPPROTO_TCP, kMaxAcknowledgementDelayOption, 12'000);
-  EnableKeepAlive(socket_.native_handle(), limits_.dead_peer_timeout);
+  EnableKeepAlive(socket_.GetDescriptor(), limits_.dead_peer_timeout);
+}
+
+void TlsConnection::ScheduleMethod(Duration delay, void (TlsConnection::*method)()) {
+  loop_.ScheduleTask(delay, [weak_self = weak_from_this(), method] {
+    if (const auto self = weak_self.lock()) std::invoke(method, *self);
+  });
 }
 
 void TlsConnection::StartHandshake() {
-  handshake_timer_.expires_after(limits_.handshake_timeout);
-  handshake_timer_.async_wait([self = shared_from_this()](const error_code& error) {
-    if (!error && self->handshake_timer_.expiry() != TimePoint::max()) {
-      self->CloseConnection("the handshake timed out");
-    }
-  });
+  ScheduleMethod(limits_.handshake_timeout, &TlsConnection::CheckHandshakeTimeout);
   ProcessInput();
 }
 
-// The new expiry also stops a handler that is already queued, which cancel() does not.
-void TlsConnection::CancelHandshakeTimeout() { handshake_timer_.expires_at(TimePoint::max()); }
+void TlsConnection::CheckHandshakeTimeout() {
+  if (has_handshake_timeout_) CloseConnection("the handshake timed out");
+}
 
 void TlsConnection::CloseConnection(std::string reason) {
   if (!IsOpen()) return;
-  error_code ignored;
-  socket_.close(ignored);
-  handshake_timer_.cancel();
-  rate_timer_.cancel();
+  socket_.CloseSocket();
   queue_.clear();
   queued_bytes_ = 0;
   output_.clear();
   output_offset_ = 0;
-  asio::post(socket_.get_executor(), [self = shared_from_this(), reason = std::move(reason)] {
+  loop_.PostTask([self = shared_from_this(), reason = std::move(reason)] {
     if (self->observer_ != nullptr) self->observer_->OnClosed(*self, reason);
   });
 }
@@ -107,19 +110,25 @@ void TlsConnection::DetachAndClose() {
   CloseConnection({});
 }
 
-void TlsConnection::StartRead() {
-  std::copy(input_.begin(), input_.end(), input_buffer_.data());
-  socket_.async_read_some(
-      asio::buffer(input_buffer_.data() + input_.size(), input_buffer_.size() - input_.size()),
-      [self = shared_from_this()](const error_code& error, size_t byte_count) {
-        if (error) {
-          self->CloseConnection(error == asio::error::eof ? "the peer closed the connection"
-                                                          : error.message());
-          return;
-        }
-        self->input_ = std::span(self->input_buffer_).first(self->input_.size() + byte_count);
-        self->ProcessInput();
-      });
+// A closed connection lives until its task for OnClosed has run, so no observer can destroy it
+// here.
+void TlsConnection::HandleSocketEvent(bool is_readable, bool is_writable) {
+  if (is_writable) {
+    SetWaitingForSocket(false);
+    FlushQueue();
+  }
+  if (is_readable && IsOpen()) ReadInput();
+}
+
+void TlsConnection::ReadInput() {
+  const size_t offset = input_.size();  // Less than a record.
+  if (offset > 0) std::memmove(input_buffer_.data(), input_.data(), offset);
+  const ssize_t byte_count =
+      recv(socket_.GetDescriptor(), &input_buffer_[offset], kReadBytes - offset, MSG_DONTWAIT);
+  input_ = std::span(input_buffer_).first(offset + std::max<ssize_t>(byte_count, 0));
+  if (byte_count > 0) return ProcessInput();
+  if (byte_count == 0) return CloseConnection("the peer closed the connection");
+  if (errno != EAGAIN) CloseConnection(std::generic_category().message(errno));
 }
 
 void TlsConnection::ProcessInput() {
@@ -129,7 +138,7 @@ void TlsConnection::ProcessInput() {
     if (plaintext_.empty()) has_input = DecryptRecord();
     if (!plaintext_.empty()) DecodeFrame();
   }
-  if (IsOpen()) StartRead();
+  socket_.SetReadEnabled(true);
 }
 
 bool TlsConnection::AdvanceHandshake() {
@@ -173,8 +182,8 @@ bool TlsConnection::CheckReceiveRate() {
   const TimePoint now = std::chrono::steady_clock::now();
   rate_window_start_ = std::max(now, rate_window_start_ + kRateWindow);
   if (rate_window_start_ == now) return true;
-  rate_timer_.expires_at(rate_window_start_);
-  rate_timer_.async_wait([self = shared_from_this()](const error_code&) { self->ProcessInput(); });
+  socket_.SetReadEnabled(false);
+  ScheduleMethod(rate_window_start_ - now, &TlsConnection::ProcessInput);
   return false;
 }
 
@@ -197,9 +206,9 @@ void TlsConnection::EnqueueFrame(Frame frame) {
 void TlsConnection::FlushQueue() {
   if (is_waiting_for_socket_) return;
   for (int write_count = 0; IsOpen() && GetQueuedBytes() > 0; ++write_count) {
-    if (write_count == kMaxConsecutiveWrites) return FlushWhenWritable();
+    if (write_count == kMaxConsecutiveWrites) return SetWaitingForSocket(true);
     if (output_.empty()) EncryptQueuedFrames();
-    if (!WriteOutput()) return FlushWhenWritable();
+    if (!WriteOutput()) return SetWaitingForSocket(true);
   }
 }
 
@@ -223,7 +232,7 @@ void TlsConnection::EncryptQueuedFrames() {
 bool TlsConnection::WriteOutput() {
   const ByteView output = ByteView(output_).subspan(output_offset_);
   const ssize_t byte_count = TEMP_FAILURE_RETRY(
-      send(socket_.native_handle(), output.data(), output.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
+      send(socket_.GetDescriptor(), output.data(), output.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
   if (byte_count < 0) {
     if (errno != EAGAIN) CloseConnection(std::generic_category().message(errno));
     return false;
@@ -235,13 +244,9 @@ bool TlsConnection::WriteOutput() {
   return true;
 }
 
-void TlsConnection::FlushWhenWritable() {
-  if (!IsOpen()) return;
-  is_waiting_for_socket_ = true;
-  socket_.async_wait(asio::socket_base::wait_write, [self = shared_from_this()](const error_code&) {
-    self->is_waiting_for_socket_ = false;
-    self->FlushQueue();
-  });
+void TlsConnection::SetWaitingForSocket(bool is_waiting) {
+  is_waiting_for_socket_ = is_waiting;
+  socket_.SetWriteEnabled(is_waiting);
 }
 
 }  // namespace codedlm::net

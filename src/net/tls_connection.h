@@ -1,12 +1,13 @@
 #pragma once
 
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <memory>
 #include <string>
 
+#include "net/asio_event_loop.h"
 #include "net/frame_codec.h"
+#include "net/socket_poller.h"
 #include "net/tail_loss_prober.h"
 #include "net/tls_handshake.h"
 #include "net/transport_limits.h"
@@ -26,12 +27,12 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
     virtual void OnClosed(TlsConnection& connection, const std::string& reason) = 0;
   };
 
-  TlsConnection(boost::asio::ip::tcp::socket socket, SSL_CTX& context, TlsSide side,
-                const TransportLimits& limits, Observer& observer);
+  TlsConnection(AsioEventLoop& loop, boost::asio::ip::tcp::socket socket, SSL_CTX& context,
+                TlsSide side, const TransportLimits& limits, Observer& observer);
 
   // Starts the handshake, and the handshake timeout, which runs until CancelHandshakeTimeout.
   void StartHandshake();
-  void CancelHandshakeTimeout();
+  void CancelHandshakeTimeout() { has_handshake_timeout_ = false; }
 
   // Requires a complete handshake. Writes as much as the socket takes before it returns.
   void SendFrame(Frame frame);
@@ -41,7 +42,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   // Closes the connection and cancels all later events.
   void DetachAndClose();
 
-  bool IsOpen() const { return socket_.is_open(); }
+  bool IsOpen() const { return socket_.IsOpen(); }
   const X509& GetPeerCertificate() const { return handshake_.GetPeerCertificate(); }
   const boost::asio::ip::address& GetLocalAddress() const { return local_address_; }
   const boost::asio::ip::address& GetRemoteAddress() const { return remote_address_; }
@@ -49,7 +50,11 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
 
  private:
   void ConfigureSocket();
-  void StartRead();
+  // Calls `method` after `delay`, if the connection still exists.
+  void ScheduleMethod(Duration delay, void (TlsConnection::*method)());
+  void CheckHandshakeTimeout();
+  void HandleSocketEvent(bool is_readable, bool is_writable);
+  void ReadInput();
   void ProcessInput();
   // Both return false if they need more input, or have closed the connection.
   bool DecryptRecord();
@@ -63,24 +68,24 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void EncryptQueuedFrames();
   // Returns whether the socket took all of the output.
   bool WriteOutput();
-  void FlushWhenWritable();
+  void SetWaitingForSocket(bool is_waiting);
 
-  boost::asio::ip::tcp::socket socket_;
+  AsioEventLoop& loop_;
   boost::asio::ip::address local_address_;
   boost::asio::ip::address remote_address_;
+  PolledSocket socket_;
   uint32_t path_mtu_ = 0;
   const TransportLimits limits_;
   Observer* observer_;
   TlsSide side_;
   TlsHandshake handshake_;
-  boost::asio::steady_timer handshake_timer_;
+  bool has_handshake_timeout_ = true;
 
   Bytes input_buffer_;
   std::span<uint8_t> input_;            // The part of input_buffer_ that is not yet decrypted.
   ByteView plaintext_;                  // The part that is decrypted, and not yet decoded.
   std::optional<RecordReader> reader_;  // Set by the handshake, as is writer_.
   FrameDecoder decoder_;
-  boost::asio::steady_timer rate_timer_;
   TimePoint rate_window_start_;
   uint32_t window_frame_count_ = 0;
   uint32_t window_short_record_count_ = 0;

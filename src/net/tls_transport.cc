@@ -223,7 +223,7 @@ class TlsTransport final : public StationTransport, private TlsConnection::Obser
     }
     fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
     const auto connection = std::make_shared<TlsConnection>(
-        std::move(socket), *context_, dialed_index ? TlsSide::kClient : TlsSide::kServer,
+        loop_, std::move(socket), *context_, dialed_index ? TlsSide::kClient : TlsSide::kServer,
         options_.limits, static_cast<TlsConnection::Observer&>(*this));
     pending_.push_back({connection, dialed_index, {}});
     connection->StartHandshake();

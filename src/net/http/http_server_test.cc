@@ -59,7 +59,7 @@ class HttpServerTest : public ::testing::Test {
     const TimePoint deadline = loop_.GetTime() + std::chrono::seconds(60);
     while (!is_done()) {
       ASSERT_LT(loop_.GetTime(), deadline);
-      loop_.GetIoContext().run_one_for(milliseconds(1));
+      loop_.RunReadyTasks(milliseconds(1));
     }
   }
 

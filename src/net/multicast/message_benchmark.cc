@@ -217,46 +217,65 @@ class StepTimer {
   std::vector<double> means_;
 };
 
-template <typename Path>
-void RunLayers(benchmark::State& state) {
-  const std::vector<SharedBytes> requests = MakePayloads(kRequestCount, 4000, 12000);
-  const std::vector<SharedBytes> replies =
-      MakePayloads(size_t{kRequestCount} * kRepliesPerRequest, 500, 8000);
-  Bytes eviction_buffer(state.range(0) != 0 ? kEvictionBytes : 0, 1);
-  const auto evict_caches = [&] {
-    benchmark::DoNotOptimize(std::memchr(eviction_buffer.data(), 0, eviction_buffer.size()));
-  };
-  Path path;
-  std::map<std::string, StepTimer> timers;
-  StepTimer& request_send = timers["request_send"];
-  StepTimer& request_receive = timers["request_receive"];
-  StepTimer& reply_send = timers["reply_send"];
-  StepTimer& reply_receive = timers["reply_receive"];
-  while (state.KeepRunning()) {
+struct PathTimers {
+  StepTimer request_send;
+  StepTimer request_receive;
+  StepTimer reply_send;
+  StepTimer reply_receive;
+};
+
+struct Layer {
+  void SendMessages(MessagePath& path, PathTimers& timers) const {
+    const auto time_step = [&](StepTimer& timer, const auto& step) {
+      benchmark::DoNotOptimize(ViewText(eviction_buffer).find('\0'));
+      timer.TimeStep(step);
+    };
     uint32_t reply_index = 0;
     for (const SharedBytes& request : requests) {
-      evict_caches();
-      request_send.TimeStep([&] { path.SendRequest(request); });
+      time_step(timers.request_send, [&] { path.SendRequest(request); });
       for (uint32_t device = 0; device < kDeviceCount; ++device) {
-        evict_caches();
-        request_receive.TimeStep([&] { path.ReceiveRequest(device); });
+        time_step(timers.request_receive, [&] { path.ReceiveRequest(device); });
       }
       for (uint32_t count = 0; count < kRepliesPerRequest; ++count, ++reply_index) {
         const SharedBytes& reply = replies[reply_index];
         const uint32_t device = reply_index % kDeviceCount;
-        evict_caches();
-        reply_send.TimeStep([&] { path.SendReply(device, reply); });
-        evict_caches();
-        reply_receive.TimeStep([&] { path.ReceiveReply(device, reply->size()); });
+        time_step(timers.reply_send, [&] { path.SendReply(device, reply); });
+        time_step(timers.reply_receive, [&] { path.ReceiveReply(device, reply->size()); });
       }
     }
-    for (auto& [name, timer] : timers) timer.EndLayer();
+    for (StepTimer* timer : {&timers.request_send, &timers.request_receive, &timers.reply_send,
+                             &timers.reply_receive}) {
+      timer->EndLayer();
+    }
   }
-  for (auto& [name, timer] : timers) state.counters[name] = timer.GetMedian();
+
+  Bytes eviction_buffer;
+  std::vector<SharedBytes> requests = MakePayloads(kRequestCount, 4000, 12000);
+  std::vector<SharedBytes> replies =
+      MakePayloads(size_t{kRequestCount} * kRepliesPerRequest, 500, 8000);
+};
+
+// The two paths alternate, so that other load on the machine affects them equally.
+void RunLayers(benchmark::State& state) {
+  const Layer layer{Bytes(state.range(0) != 0 ? kEvictionBytes : 0, 1)};
+  TransportPath transport_path;
+  SocketPath socket_path;
+  PathTimers transport_timers;
+  PathTimers socket_timers;
+  while (state.KeepRunning()) {
+    layer.SendMessages(transport_path, transport_timers);
+    layer.SendMessages(socket_path, socket_timers);
+  }
+  for (const auto& [name, timer] : {std::pair{"request_send", &PathTimers::request_send},
+                                    {"request_receive", &PathTimers::request_receive},
+                                    {"reply_send", &PathTimers::reply_send},
+                                    {"reply_receive", &PathTimers::reply_receive}}) {
+    state.counters[name] = (transport_timers.*timer).GetMedian();
+    state.counters[fmt::format("{}_bare", name)] = (socket_timers.*timer).GetMedian();
+  }
 }
 
-BENCHMARK(RunLayers<SocketPath>)->ArgName("cold")->DenseRange(0, 1)->Iterations(60);
-BENCHMARK(RunLayers<TransportPath>)->ArgName("cold")->DenseRange(0, 1)->Iterations(60);
+BENCHMARK(RunLayers)->ArgName("cold")->DenseRange(0, 1)->Iterations(40);
 
 }  // namespace
 }  // namespace codedlm::net

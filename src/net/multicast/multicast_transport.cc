@@ -1,23 +1,18 @@
 #include "net/multicast/multicast_transport.h"
 
-#include <fcntl.h>
+#include <arpa/inet.h>
 #include <netinet/udp.h>
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/ip/multicast.hpp>
-#include <boost/asio/ip/udp.hpp>
+#include <boost/asio/ip/address_v4.hpp>
 #include <deque>
 #include <random>
 
 #include "net/multicast/multicast_receiver.h"
+#include "net/socket_poller.h"
 
 namespace codedlm::net {
 namespace {
-
-namespace asio = boost::asio;
-using asio::ip::address_v4;
-using asio::ip::udp;
-using boost::system::error_code;
 
 // The most that one system call can carry with UDP segmentation or receive offload.
 constexpr size_t kMaxBatchBytes = 65507;
@@ -25,23 +20,31 @@ constexpr size_t kUdpOverheadBytes = 28;  // The IPv4 and UDP headers.
 // Holds the requests that arrive while a device computes. Without CAP_NET_ADMIN, the kernel caps it
 // at net.core.rmem_max.
 constexpr int kReceiveBufferBytes = 8 << 20;
-// The reads of one turn on the event loop, and of a check for losses.
-constexpr int kMaxConsecutiveReads = 128;
-constexpr int kMaxDrainingReads = 2 * kReceiveBufferBytes / kMaxDatagramBytes;
+// The packets of one system call, of one turn on the event loop, and of a check for losses.
+constexpr int kPacketsPerRead = 4;
+constexpr int kMaxConsecutivePackets = 128;
+constexpr int kMaxDrainingPackets = 2 * kReceiveBufferBytes / kMaxDatagramBytes;
 
-bool SetOption(udp::socket& socket, int level, int name, int value) {
-  return setsockopt(socket.native_handle(), level, name, &value, sizeof(value)) == 0;
+sockaddr_in MakeSocketAddress(UdpAddress address) {
+  return {AF_INET, htons(address.port), {htonl(address.address)}};
 }
 
-void OpenSocket(udp::socket& socket, error_code& error) {
-  socket.open(udp::v4(), error);
-  if (!error) socket.non_blocking(true, error);
-  if (!error) fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-}
-
-class UdpWriter final : public DatagramWriter {
+// A non-blocking UDP socket, with a queue of what it has not yet taken. If it cannot be opened,
+// every operation on it fails.
+class UdpSocket final : public DatagramWriter {
  public:
-  explicit UdpWriter(udp::socket& socket) : socket_(socket) {}
+  UdpSocket(AsioEventLoop& loop, std::function<void()> on_readable)
+      : socket_(loop.GetPoller(), socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                [this, on_readable = std::move(on_readable)](bool is_readable, bool is_writable) {
+                  if (is_writable) FlushQueue();
+                  if (is_readable) on_readable();
+                }) {}
+
+  int GetDescriptor() const { return socket_.GetDescriptor(); }
+  void StartReading() { socket_.SetReadEnabled(true); }
+  bool SetOption(int level, int name, const auto& value) {
+    return setsockopt(GetDescriptor(), level, name, &value, sizeof(value)) == 0;
+  }
 
   // Puts as many datagrams into each packet as `mtu` allows. Returns false on failure.
   bool SetMtu(size_t mtu) {
@@ -49,7 +52,7 @@ class UdpWriter final : public DatagramWriter {
         std::clamp(mtu, kUdpOverheadBytes + kMaxDatagramBytes, kMaxBatchBytes) - kUdpOverheadBytes;
     const size_t packet_bytes = capacity / kMaxDatagramBytes * kMaxDatagramBytes;
     batch_bytes_ = kMaxBatchBytes / packet_bytes * packet_bytes;
-    return SetOption(socket_, SOL_UDP, UDP_SEGMENT, static_cast<int>(packet_bytes));
+    return SetOption(SOL_UDP, UDP_SEGMENT, static_cast<int>(packet_bytes));
   }
 
   void SendDatagrams(SharedBytes datagrams, std::vector<UdpAddress> destinations) override {
@@ -75,36 +78,33 @@ class UdpWriter final : public DatagramWriter {
       if (front.destination_index == 0) {
         front.batch_bytes = std::min(front.datagrams->size() - front.offset, batch_bytes_);
       }
-      const UdpAddress destination = front.destinations[front.destination_index];
-      error_code error;
-      socket_.send_to(asio::buffer(front.datagrams->data() + front.offset, front.batch_bytes),
-                      {address_v4(destination.address), destination.port}, 0, error);
-      if (error == asio::error::would_block) {
-        socket_.async_wait(udp::socket::wait_write,
-                           guard_.WrapCallback([this](const error_code&) { FlushQueue(); }));
-        return;
+      const sockaddr_in destination =
+          MakeSocketAddress(front.destinations[front.destination_index]);
+      if (sendto(GetDescriptor(), front.datagrams->data() + front.offset, front.batch_bytes, 0,
+                 reinterpret_cast<const sockaddr*>(&destination), sizeof(destination)) < 0) {
+        if (errno == EAGAIN) break;
+        // Any other error is a loss, which the protocol repairs.
+        spdlog::debug("cannot send datagrams: {}", std::generic_category().message(errno));
       }
-      // Any other error is a loss, which the protocol repairs.
-      if (error) spdlog::debug("cannot send datagrams: {}", error.message());
       if (++front.destination_index < front.destinations.size()) continue;
       front.destination_index = 0;
       front.offset += front.batch_bytes;
       queued_bytes_ -= front.batch_bytes;
       if (front.offset == front.datagrams->size()) queue_.pop_front();
     }
+    socket_.SetWriteEnabled(!queue_.empty());
   }
 
-  udp::socket& socket_;
+  PolledSocket socket_;
   size_t batch_bytes_ = kMaxDatagramBytes;
   std::deque<Transmission> queue_;
   size_t queued_bytes_ = 0;
-  CallbackGuard guard_;
 };
 
 class UdpSenderSocket final : public SenderSocket {
  public:
   UdpSenderSocket(AsioEventLoop& loop, const SocketTransport& connections)
-      : connections_(connections), socket_(loop.GetIoContext()) {}
+      : connections_(connections), socket_(loop, nullptr) {}
 
   bool SelectInterface() override {
     std::map<uint32_t, int> peer_counts;
@@ -116,12 +116,10 @@ class UdpSenderSocket final : public SenderSocket {
       }
     }
     if (peer_counts.empty()) return false;
-    const address_v4 address(
-        std::ranges::max_element(peer_counts, {}, [](auto entry) { return entry.second; })->first);
-    error_code error;
-    if (!socket_.is_open()) OpenSocket(socket_, error);
-    if (!error) socket_.set_option(asio::ip::multicast::outbound_interface(address), error);
-    return !error && writer_.SetMtu(mtu);
+    const uint32_t address =
+        std::ranges::max_element(peer_counts, {}, [](auto entry) { return entry.second; })->first;
+    return socket_.SetOption(IPPROTO_IP, IP_MULTICAST_IF, in_addr{htonl(address)}) &&
+           socket_.SetMtu(mtu);
   }
 
   std::optional<uint32_t> FindPeerAddress(uint32_t peer_index) const override {
@@ -129,71 +127,73 @@ class UdpSenderSocket final : public SenderSocket {
     return path ? std::optional(path->remote_address) : std::nullopt;
   }
 
-  DatagramWriter& GetWriter() override { return writer_; }
+  DatagramWriter& GetWriter() override { return socket_; }
 
  private:
   const SocketTransport& connections_;
-  udp::socket socket_;
-  UdpWriter writer_{socket_};
+  UdpSocket socket_;
 };
 
 class UdpReceiverSocket final : public ReceiverSocket {
  public:
   UdpReceiverSocket(AsioEventLoop& loop, Callback callback)
-      : socket_(loop.GetIoContext()), callback_(std::move(callback)) {}
+      : socket_(loop, [this] { ReadPackets(kMaxConsecutivePackets); }),
+        callback_(std::move(callback)) {
+    for (size_t index = 0; index < kPacketsPerRead; ++index) {
+      vectors_[index] = {&buffer_[index * kPacketBufferBytes], kPacketBufferBytes};
+      packets_[index].msg_hdr.msg_iov = &vectors_[index];
+      packets_[index].msg_hdr.msg_iovlen = 1;
+    }
+  }
 
   Status StartReceiving(std::optional<UdpAddress> group, const Ipv4Path& path) {
     const UdpAddress bound = group.value_or(UdpAddress{path.local_address, 0});
-    const address_v4 address(bound.address);
-    error_code error;
-    OpenSocket(socket_, error);
-    if (!error && group) socket_.set_option(udp::socket::reuse_address(true), error);
-    if (!error) socket_.bind({address, bound.port}, error);
-    if (!error) port_ = socket_.local_endpoint(error).port();
-    if (!error && group) {
-      socket_.set_option(asio::ip::multicast::join_group(address, address_v4(path.local_address)),
-                         error);
-    }
-    if (error) {
+    sockaddr_in address = MakeSocketAddress(bound);
+    auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
+    socklen_t size = sizeof(address);
+    const ip_mreq membership{address.sin_addr, {htonl(path.local_address)}};
+    if ((group && !socket_.SetOption(SOL_SOCKET, SO_REUSEADDR, 1)) ||
+        bind(socket_.GetDescriptor(), generic_address, size) != 0 ||
+        getsockname(socket_.GetDescriptor(), generic_address, &size) != 0 ||
+        (group && !socket_.SetOption(IPPROTO_IP, IP_ADD_MEMBERSHIP, membership))) {
+      const std::string reason = std::generic_category().message(errno);
       return MakeError(StatusCode::kUnavailable, "cannot receive UDP on {}:{}: {}",
-                       address.to_string(), bound.port, error.message());
+                       boost::asio::ip::address_v4(bound.address).to_string(), bound.port, reason);
     }
-    writer_.SetMtu(path.mtu);
-    SetOption(socket_, SOL_UDP, UDP_GRO, 1);
-    if (!SetOption(socket_, SOL_SOCKET, SO_RCVBUFFORCE, kReceiveBufferBytes)) {
-      SetOption(socket_, SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
+    port_ = ntohs(address.sin_port);
+    socket_.SetMtu(path.mtu);
+    socket_.SetOption(SOL_UDP, UDP_GRO, 1);
+    if (!socket_.SetOption(SOL_SOCKET, SO_RCVBUFFORCE, kReceiveBufferBytes)) {
+      socket_.SetOption(SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
     }
-    WaitForDatagrams();
+    socket_.StartReading();
     return {};
   }
 
   uint16_t GetPort() const override { return port_; }
-  void DeliverPendingDatagrams() override { ReadDatagrams(kMaxDrainingReads); }
-  DatagramWriter& GetWriter() override { return writer_; }
+  void DeliverPendingDatagrams() override { ReadPackets(kMaxDrainingPackets); }
+  DatagramWriter& GetWriter() override { return socket_; }
 
  private:
-  void WaitForDatagrams() {
-    socket_.async_wait(udp::socket::wait_read, guard_.WrapCallback([this](const error_code&) {
-      ReadDatagrams(kMaxConsecutiveReads);
-      WaitForDatagrams();
-    }));
-  }
+  static constexpr size_t kPacketBufferBytes = RoundUp(kMaxBatchBytes, 64);
 
-  void ReadDatagrams(int max_read_count) {
-    for (int read_count = 0; read_count < max_read_count; ++read_count) {
-      error_code error;
-      const size_t size = socket_.receive(asio::buffer(buffer_.data(), buffer_.size()), 0, error);
-      if (error) return;
-      callback_(ByteView(buffer_).first(size));
+  void ReadPackets(int max_packet_count) {
+    for (int total_count = 0; total_count < max_packet_count; total_count += kPacketsPerRead) {
+      const int count =
+          recvmmsg(socket_.GetDescriptor(), packets_.data(), kPacketsPerRead, 0, nullptr);
+      for (int index = 0; index < count; ++index) {
+        callback_(ByteView(buffer_).subspan(index * kPacketBufferBytes, packets_[index].msg_len));
+      }
+      if (count < kPacketsPerRead) return;
     }
   }
 
-  udp::socket socket_;
-  UdpWriter writer_{socket_};
+  UdpSocket socket_;
   uint16_t port_ = 0;
   Callback callback_;
-  Bytes buffer_ = Bytes(kMaxBatchBytes);
-  CallbackGuard guard_;
+  Bytes buffer_ = Bytes(kPacketsPerRead * kPacketBufferBytes);
+  std::array<iovec, kPacketsPerRead> vectors_{};
+  std::array<mmsghdr, kPacketsPerRead> packets_{};
 };
 
 }  // namespace

@@ -53,8 +53,7 @@ bool RunLoopUntil(net::AsioEventLoop& loop, const std::function<bool()>& conditi
   const TimePoint deadline = loop.GetTime() + std::chrono::minutes(1);
   while (!condition()) {
     if (loop.GetTime() > deadline) return false;
-    loop.GetIoContext().restart();
-    loop.GetIoContext().run_one_for(std::chrono::milliseconds(5));
+    loop.RunReadyTasks(std::chrono::milliseconds(5));
   }
   return true;
 }
