@@ -17,7 +17,7 @@ MEMORY_BENCHMARK_NAME = "MemoryBandwidth/streams:4"
 # Of a 5-bit model's data and parity shards.
 WEIGHT_BIT_COUNTS = (5, 8)
 BATCH_SIZES = (8, 32)
-KERNEL_BATCH_SIZES = (1, 4, 8, 16, 32, 128)
+KERNEL_BATCH_SIZES = (1, 4, 8, 12, 13, 17, 32, 128)
 # Also under CODEDLM_BINARY, so that every version has the same roofline.
 KERNEL_BENCHMARK_PATH = Path(__file__).resolve().parents[2] / "build/bin/kernels_benchmark"
 
@@ -33,7 +33,7 @@ def describe_processor() -> str:
 
 def get_kernel_name(bit_count: int, batch_size: int, preset: str = "13b") -> str:
     shard = "13b/896x5120" if preset == "13b" else "small/96x512"
-    return f"Multiply/{shard}/bits:{bit_count}/input_bits:6/inputs:{batch_size}"
+    return f"Multiply/{shard}/bits:{bit_count}/limit:29/inputs:{batch_size}"
 
 
 def round_batch_size(batch_size: int) -> int:
