@@ -323,5 +323,57 @@ TEST_P(NarrowAttentionTest, WeightsOfAContextStayWithinTheirBounds) {
   }
 }
 
+// Returns the base-2 logit of each position, for a query whose product with the mean key is 0.
+std::vector<double> ComputeRealLogits(const NarrowSteps& steps, uint8_t query_step,
+                                      const BlockVector<int32_t>& scores) {
+  std::vector<double> logits;
+  for (size_t i = 0; i < kTilePositions; ++i) {
+    logits.push_back(std::ldexp(DecodeStepCode(query_step) * scores[i] * steps.key_scales[i],
+                                steps.key_exponent - kNarrowExponentBias));
+  }
+  return logits;
+}
+
+// The digits themselves have errors of about 10%, so the softmax may add 1%.
+TEST_P(NarrowAttentionTest, WeightsOfAContextAreWithinOnePercentOfARealSoftmax) {
+  constexpr size_t kBlockCount = 62;
+  constexpr uint8_t kStep = 100;
+  NarrowQuery query;
+  query.Assign(std::vector<int8_t>(16, 0), kStep);
+  for (const int32_t score_limit : {0, 100, 1000, 4000}) {
+    std::vector<NarrowBlockSummary> summaries(kBlockCount);
+    Buffer<BlockVector<int16_t>> relative_weights(kBlockCount);
+    std::vector<double> expected;
+    double total = 1;  // One 8-bit position has the logit 0.
+    for (size_t block = 0; block < kBlockCount; ++block) {
+      const StepsWithMean steps = DrawSteps(11, 13);
+      BlockVector<int32_t> scores = DrawScores(score_limit);
+      for (const double logit : ComputeRealLogits(steps.steps, kStep, scores)) {
+        total += std::exp2(logit);
+        expected.push_back(std::exp2(logit + steps.steps.value_exponent - kNarrowExponentBias) *
+                           steps.steps.value_scales[expected.size() % kTilePositions]);
+      }
+      WeighNarrowBlock(steps.steps, 16, {&query, 1}, {&scores, 1}, {&relative_weights[block], 1},
+                       &summaries[block], 1);
+    }
+    int32_t byte_score = 0;
+    uint16_t byte_weight = 0;
+    const Scale scale = ComputeAttentionWeights(
+        {{&byte_score, 1}, {&kStep, 1}, {&kStep, 1}, kStep, 1, summaries}, {&byte_weight, 1});
+    double error = 0;
+    double power = 0;
+    for (size_t i = 0; i < expected.size(); ++i) {
+      const size_t block = i / kTilePositions;
+      NarrowWeights weights;
+      RoundNarrowWeights({&relative_weights[block], 1}, &summaries[block], 1, {&weights, 1});
+      const double weight = std::ldexp(weights.bytes[i % kTilePositions] * scale.mantissa,
+                                       weights.shift + scale.exponent);
+      error += std::pow(weight - expected[i] / total, 2);
+      power += std::pow(expected[i] / total, 2);
+    }
+    EXPECT_LT(std::sqrt(error / power), 0.01) << score_limit;
+  }
+}
+
 }  // namespace
 }  // namespace codedlm::kernels

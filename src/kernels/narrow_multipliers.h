@@ -129,6 +129,8 @@ struct Avx2Multiplier : MultiplierBase<32> {
 };
 
 struct Avx512Multiplier : MultiplierBase<64> {
+  static constexpr size_t kMaxQueryCount = 10;
+
   static void RunFunction(const auto& function) { RunWithAvx512(function); }
 
   template <bool kIsKey>
