@@ -26,6 +26,28 @@ using StepValues = std::array<Halves, kStepWords>;
 
 constexpr size_t kMaxInputCount = 18;
 
+struct Constants {
+  std::array<Vector, 32> bytes;          // Vector i repeats the byte i.
+  std::array<Vector, 2> nibble_factors;  // 1 and 16, in 16-bit lanes.
+};
+
+constexpr Vector RepeatInLanes(uint64_t value) {
+  return Vector{} + static_cast<long long>(value * 0x0001000100010001);
+}
+
+constexpr Constants kConstants = [] {
+  Constants constants = {.nibble_factors = {RepeatInLanes(1), RepeatInLanes(16)}};
+  for (size_t i = 0; i < constants.bytes.size(); ++i) constants.bytes[i] = RepeatInLanes(i * 0x101);
+  return constants;
+}();
+
+// Hides the values from g++, which would otherwise rebuild them in each step or spill others.
+const Constants& GetConstants() {
+  const Constants* constants = &kConstants;
+  asm("" : "+r"(constants));
+  return *constants;
+}
+
 template <size_t kInputCount>
 struct Accumulators {
   std::array<Halves, kInputCount> lanes;  // 16 bits; valid only within a run.
@@ -36,9 +58,12 @@ struct Accumulators {
 // sums. With intrinsics, g++ 12 reorders the additions, and copies and spills the products.
 template <bool kStartsRun, bool kEndsRun, size_t kInputCount>
 [[CODEDLM_TARGET_AVX2]] void AddProducts(const StepValues& values, const int8_t* input,
-                                         Vector factor, Accumulators<kInputCount>& accumulators) {
-  Halves lanes;
-  Halves products;
+                                         const Vector& factor,
+                                         Accumulators<kInputCount>& accumulators) {
+  Vector lanes0;
+  Vector lanes1;
+  Vector products0;
+  Vector products1;
   asm volatile(
       R"(
       .set .Linput, 0
@@ -76,12 +101,13 @@ template <bool kStartsRun, bool kEndsRun, size_t kInputCount>
         vmovdqa %[lanes1], .Loutput + 32(%[memory])
         .set .Linput, .Linput + 1
       .endr)"
-      : [lanes0] "=&x"(lanes[0]), [lanes1] "=&x"(lanes[1]), [products0] "=&x"(products[0]),
-        [products1] "=&x"(products[1])
+      : [lanes0] "=&x"(lanes0), [lanes1] "=&x"(lanes1), [products0] "=&x"(products0),
+        [products1] "=&x"(products1)
       : [values00] "x"(values[0][0]), [values01] "x"(values[0][1]), [values10] "x"(values[1][0]),
         [values11] "x"(values[1][1]), [values20] "x"(values[2][0]), [values21] "x"(values[2][1]),
-        [values30] "x"(values[3][0]), [values31] "x"(values[3][1]), [factor] "x"(factor),
-        [input] "r"(input), [memory] "r"(&accumulators), [input_count] "i"(kInputCount),
+        [values30] "x"(values[3][0]), [values31] "x"(values[3][1]),
+        [factor] "x"(kEndsRun ? factor : values[0][0]), [input] "r"(input),
+        [memory] "r"(&accumulators), [input_count] "i"(kInputCount),
         [starts_run] "i"(int{kStartsRun}), [ends_run] "i"(int{kEndsRun})
       : "memory");
 }
@@ -105,6 +131,30 @@ template <bool kStartsRun, bool kEndsRun, size_t kInputCount>
   }
 }
 
+template <int kBits>
+[[CODEDLM_TARGET_AVX2]] void StoreSums(const MicroKernelArguments& arguments,
+                                       std::span<const Halves> sums) {
+  const int32_t* const input_sums = arguments.input_sums;
+  const size_t output_stride = arguments.output_stride;
+  int32_t* output = arguments.output;
+  const size_t input_count = sums.size();
+  _Pragma("GCC unroll 2") for (size_t input = 0; input < input_count; ++input) {
+    auto* const results = reinterpret_cast<__m256i_u*>(output);
+    Halves totals = sums[input];
+    CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
+      // This is ComputeBiasCorrection.
+      totals[half] =
+          input_sums != nullptr
+              ? _mm256_sub_epi32(totals[half],
+                                 _mm256_slli_epi32(_mm256_set1_epi32(input_sums[input]), kBits - 1))
+              : _mm256_add_epi32(totals[half], _mm256_loadu_si256(results + half));
+    }
+    _mm256_storeu_si256(results, totals[0]);
+    _mm256_storeu_si256(results + 1, totals[1]);
+    output += output_stride;
+  }
+}
+
 template <int kBits, size_t kPanelCount, size_t kInputCount>
 struct Avx2Kernel {
   static_assert(kPanelCount == 1);
@@ -118,7 +168,8 @@ struct Avx2Kernel {
 
   [[CODEDLM_TARGET_AVX2]] static Vector ExtractBits(Vector bytes, int shift, uint8_t mask) {
     if (shift > 0) bytes = _mm256_srli_epi16(bytes, shift);
-    return _mm256_and_si256(bytes, _mm256_set1_epi8(static_cast<char>(mask)));
+    // The most frequent mask stays in a register.
+    return bytes & (mask == 0x1f ? _mm256_set1_epi8(0x1f) : GetConstants().bytes[mask]);
   }
 
   [[CODEDLM_TARGET_AVX2]] static Vector LoadBiasedValues(const Cursor& cursor, size_t word,
@@ -140,6 +191,7 @@ struct Avx2Kernel {
   // Returns the whole values, or with a `nibble` of 0 or 1 that nibble.
   [[CODEDLM_TARGET_AVX2]] static StepValues LoadStep(const Cursor& cursor, size_t step,
                                                      int nibble = -1) {
+    asm volatile("" ::: "memory");  // Stops g++ from sharing loads between variants, which spills.
     StepValues values;
     CODEDLM_UNROLL for (size_t word = 0; word < kStepWords; ++word) {
       CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
@@ -154,7 +206,7 @@ struct Avx2Kernel {
                                               bool ends_run,
                                               Accumulators<kInputCount>& accumulators) {
     const int8_t* input = cursor.GetInput(0, step * kStepWords);
-    const Vector one = _mm256_set1_epi16(1);
+    const auto& [one, sixteen] = GetConstants().nibble_factors;
     if (!starts_run && !ends_run) [[likely]] {
       AddProducts<false, false>(LoadStep(cursor, step), input, one, accumulators);
     } else if (!starts_run) {
@@ -167,24 +219,16 @@ struct Avx2Kernel {
       AddWidenedProducts(LoadStep(cursor, step), input, accumulators.sums);
     } else {
       AddProducts<true, true>(LoadStep(cursor, step, 0), input, one, accumulators);
-      AddProducts<true, true>(LoadStep(cursor, step, 1), input, _mm256_set1_epi16(16),
-                              accumulators);
+      AddProducts<true, true>(LoadStep(cursor, step, 1), input, sixteen, accumulators);
     }
   }
 
   [[CODEDLM_TARGET_AVX2, gnu::flatten]] static void Run(const MicroKernelArguments& arguments) {
     Accumulators<kInputCount> accumulators;
-    const auto get_output = [output = arguments.output, stride = arguments.output_stride](
-                                size_t input, size_t half) {
-      return reinterpret_cast<__m256i_u*>(output + input * stride) + half;
-    };
-    CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
-      CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
-        accumulators.sums[input][half] =
-            arguments.input_sums == nullptr
-                ? _mm256_loadu_si256(get_output(input, half))
-                : _mm256_set1_epi32(ComputeBiasCorrection<kBits>(arguments.input_sums[input]));
-      }
+    CODEDLM_UNROLL for (Halves& sums : accumulators.sums) {
+      _mm256_store_si256(&sums[0], Vector{});
+      _mm256_store_si256(&sums[1], Vector{});
+      asm volatile("" ::: "memory");  // Stops g++ from using the slow REP STOS.
     }
     for (size_t segment = 0; segment < arguments.panels.segments.size(); ++segment) {
       bool starts_run = true;
@@ -200,11 +244,7 @@ struct Avx2Kernel {
         }
       }
     }
-    CODEDLM_UNROLL for (size_t input = 0; input < kInputCount; ++input) {
-      CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
-        _mm256_storeu_si256(get_output(input, half), accumulators.sums[input][half]);
-      }
-    }
+    StoreSums<kBits>(arguments, accumulators.sums);
   }
 };
 

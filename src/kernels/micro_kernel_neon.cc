@@ -3,6 +3,7 @@
 #include <arm_neon.h>
 
 #include "kernels/micro_kernel.h"
+#include "kernels/neon.h"
 
 namespace codedlm::kernels::internal {
 namespace {
@@ -15,23 +16,11 @@ int8x16_t LoadQuarter(const auto& cursor, size_t line, size_t quarter) {
   return vld1q_s8(cursor.GetLine(0, line) + quarter * sizeof(int8x16_t));
 }
 
-// Returns a word of a 5-bit block with its bias. SRI joins the fields of kFiveBitFields in the high
-// bits of a byte, without masks.
 int8x16_t LoadFiveBitValues(const auto& cursor, size_t word, size_t quarter) {
   const auto load_line = [&](size_t line) {
     return vreinterpretq_u8_s8(LoadQuarter(cursor, line, quarter));
   };
-  uint8x16_t values;
-  if (word == 7) {
-    const uint8x16_t high_bits =
-        vsriq_n_u8(vshlq_n_u8(load_line(3), 2), vshlq_n_u8(load_line(1), 2), 1);
-    values = vshrq_n_u8(vsriq_n_u8(high_bits, load_line(4), 2), 3);
-  } else if (word % 3 == 2) {
-    values = vshrq_n_u8(vsriq_n_u8(load_line(word / 3 * 2 + 1), load_line(word / 3 * 2), 2), 3);
-  } else {
-    values = vandq_u8(load_line(word - word / 3), vdupq_n_u8(0x1f));
-  }
-  return vreinterpretq_s8_u8(values);
+  return vreinterpretq_s8_u8(ExtractFiveBitWord(load_line, word));
 }
 
 template <int kBits>
@@ -130,16 +119,6 @@ void ClassifySteps(const int8_t* input, size_t input_count, std::span<StepFlags>
   }
 }
 
-#define CODEDLM_TARGET_DOT_PRODUCT gnu::target("arch=armv8.2-a+dotprod")
-
-// With the intrinsic vdotq_laneq_s32, g++ 12 copies the sums between registers.
-template <int kWord>
-[[CODEDLM_TARGET_DOT_PRODUCT]] int32x4_t AddDotProducts(int32x4_t sum, int8x16_t values,
-                                                        int8x16_t input) {
-  asm("sdot %0.4s, %1.16b, %2.4b[%3]" : "+w"(sum) : "w"(values), "w"(input), "i"(kWord));
-  return sum;
-}
-
 // The registers hold the sums of whole lines for this many input rows.
 constexpr size_t kMaxSinglePassInputCount = 3;
 
@@ -194,8 +173,8 @@ struct NeonDotProductKernel {
                                                      typename Sums::value_type* sums) {
     CODEDLM_UNROLL for (size_t i = 0; i < count; ++i) {
       CODEDLM_UNROLL for (size_t quarter = 0; quarter < kPassQuarters; ++quarter) {
-        sums[i][quarter] =
-            AddDotProducts<kWord>(sums[i][quarter], values[kWord][quarter], inputs[i]);
+        AddLaneDotProducts</*kIsSigned=*/true, kWord>(values[kWord][quarter], inputs[i],
+                                                      sums[i][quarter]);
       }
     }
   }
