@@ -73,8 +73,8 @@ void DecodeRice(benchmark::State& state) {
 
 BENCHMARK(EncodeRice<int8_t>)->Args({5120, 3})->Args({5120, 4});
 BENCHMARK(DecodeRice<int8_t>)->Args({5120, 3})->Args({5120, 4});
-BENCHMARK(EncodeRice<int32_t>)->ArgsProduct({{16, 80, 160, 640, 4096}, {13}})->Args({640, 19});
-BENCHMARK(DecodeRice<int32_t>)->ArgsProduct({{16, 80, 160, 640, 4096}, {13}})->Args({640, 19});
+BENCHMARK(EncodeRice<int32_t>)->ArgsProduct({{16, 64, 160, 256, 640, 4096}, {13}})->Args({640, 19});
+BENCHMARK(DecodeRice<int32_t>)->ArgsProduct({{16, 64, 160, 256, 640, 4096}, {13}})->Args({640, 19});
 BENCHMARK(EncodeRice<int64_t>)->Args({640, 13})->Args({640, 38});
 BENCHMARK(DecodeRice<int64_t>)->Args({640, 13})->Args({640, 38});
 
