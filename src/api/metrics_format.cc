@@ -51,6 +51,21 @@ class MetricSet {
   std::map<std::string, std::string> families_;  // The lines of each metric name.
 };
 
+void AddRoundMetrics(MetricSet& metrics, const coordinator::RoundTotals& totals) {
+  for (size_t kind = 0; kind < totals.breakdowns.size(); ++kind) {
+    const auto& [round_count, phase_times] = totals.breakdowns[kind];
+    const std::string matrix(coordinator::kRoundMatrixNames[kind]);
+    metrics.AddCounter("round_count", "Weight rounds, by matrix.", round_count,
+                       {{"matrix", matrix}});
+    for (size_t phase = 0; phase < phase_times.size(); ++phase) {
+      metrics.AddCounter(
+          "round_seconds", "Time that the lanes spent in each phase of those rounds.",
+          std::chrono::duration<double>(phase_times[phase]).count(),
+          {{"matrix", matrix}, {"phase", std::string(coordinator::kRoundPhaseNames[phase])}});
+    }
+  }
+}
+
 void AddGeneratorMetrics(MetricSet& metrics, const coordinator::GeneratorStatus& status) {
   const coordinator::GeneratorCounters& counters = status.counters;
   metrics.AddCounter("generated_tokens", "Answer tokens computed.", counters.generated_tokens);
@@ -188,6 +203,7 @@ std::string FormatMetrics(const coordinator::StationStatus& status,
   metrics.AddGauge("ready", "1 while /healthz returns 200.", is_ready);
   metrics.AddGauge("leader", "1 on the store's leader.", coordinator.is_leader);
   AddGeneratorMetrics(metrics, coordinator.generator);
+  AddRoundMetrics(metrics, coordinator.generator.round_totals);
   AddRequestMetrics(metrics, status);
   AddHealthMetrics(metrics, health);
   for (size_t id = 0; id < status.coordinators.size(); ++id) {

@@ -3,6 +3,7 @@
 #include "base/thread_pool.h"
 #include "coding/evidence.h"
 #include "coding/packed_integers.h"
+#include "coding/weight_row_order.h"
 #include "coding/weight_shard.h"
 #include "coding/weight_shard_encoder.h"
 #include "kernels/matrix_multiply.h"
@@ -61,12 +62,17 @@ Result<RecomputedRound> RecomputeRound(const Code& code, const model::Model& mod
   const std::span<const int8_t> input = ViewElements<int8_t>(evidence.input);
   const size_t segment_length = code.GetSegmentLength(matrix.GetRowCount());
   CODEDLM_ASSIGN_OR_RETURN(const kernels::RowRange rows, FindShardRows(round, segment_length));
-  Buffer<int32_t> product(code.GetDataShardCount() * segment_length, 0);
+  Buffer<int32_t> product(matrix.GetRowCount());
   kernels::MultiplyMatrix(matrix, input, product, product.size());
   RecomputedRound recomputed{GetWeightRoundShape(code, config, round.matrix_index, 1)};
   recomputed.shape.segment_length = rows.row_count;
-  for (size_t begin = rows.first_row; begin < product.size(); begin += segment_length) {
-    std::copy_n(&product[begin], rows.row_count, std::back_inserter(recomputed.result));
+  recomputed.result.assign(code.GetDataShardCount() * rows.row_count, 0);
+  const WeightRowOrder order(code, config, round.matrix_index);
+  for (size_t segment = 0; segment < code.GetDataShardCount(); ++segment) {
+    order.VisitRuns(segment, rows, [&](size_t row, kernels::RowRange run) {
+      std::copy_n(&product[run.first_row], run.row_count,
+                  &recomputed.result[segment * rows.row_count + row - rows.first_row]);
+    });
   }
   CODEDLM_ASSIGN_OR_RETURN(
       const Bytes shard, EncodeWeightShard(code, model, round.matrix_index, evidence.accused_slot));

@@ -7,6 +7,7 @@
 
 #include "coding/checksummed_file.h"
 #include "coding/field_vector.h"
+#include "coding/weight_row_order.h"
 
 // The secret vector r of a matrix W with segments W_j is the outer product of k *segment factors*
 // c_j and a *projection* p of one segment's length. A result y passes if, for each row x of the
@@ -28,22 +29,22 @@ size_t CountColumns(const model::ModelConfig& config) {
 
 // Returns the sum of the rows of a segment, each multiplied by its projection element.
 Result<std::vector<FieldElement>> ProjectRows(const kernels::MatrixReader& matrix,
-                                              size_t segment_length, size_t segment,
+                                              const WeightRowOrder& order, size_t segment,
                                               std::span<const FieldElement> projection) {
   const size_t column_count = matrix.GetColumnCount();
-  const size_t first_row = segment * segment_length;
-  const size_t end = std::min(first_row + segment_length, matrix.GetRowCount());
   RowCombiner combiner(column_count);
   Buffer<int8_t> values(kernels::kPanelRows * column_count);
-  const size_t begin = std::min(first_row, end);
-  const auto add_rows = [&](const kernels::PackedMatrixView& panel, size_t panel_row,
-                            size_t count) {
-    const std::span rows(values.data(), count * column_count);
-    panel.UnpackRows(panel_row, count, rows);
-    combiner.AddRows(projection.first(count), rows);
-    projection = projection.subspan(count);
-  };
-  CODEDLM_RETURN_IF_ERROR(matrix.VisitRows(begin, end - begin, add_rows));
+  Status status;
+  order.VisitRuns(segment, {0, order.GetSegmentLength()}, [&](size_t row, kernels::RowRange run) {
+    const auto add_rows = [&](const kernels::PackedMatrixView& panel, size_t panel_row,
+                              size_t count) {
+      const std::span rows(values.data(), count * column_count);
+      panel.UnpackRows(panel_row, count, rows);
+      combiner.AddRows(projection.subspan(std::exchange(row, row + count), count), rows);
+    };
+    if (status.IsOk()) status = matrix.VisitRows(run.first_row, run.row_count, add_rows);
+  });
+  CODEDLM_RETURN_IF_ERROR(status);
   std::vector<FieldElement> sums(column_count);
   combiner.TakeSums(sums);
   return sums;
@@ -92,10 +93,10 @@ struct WeightKeys::State {
         .subspan(matrix.offset + segment * matrix.column_count, matrix.column_count);
   }
 
-  Status AppendMatrixKeys(const kernels::MatrixReader& matrix, size_t segment_length) {
+  Status AppendMatrixKeys(const kernels::MatrixReader& matrix, const WeightRowOrder& order) {
     for (size_t segment = 0; segment < segment_count; ++segment) {
       CODEDLM_ASSIGN_OR_RETURN(const std::vector<FieldElement> key,
-                               ProjectRows(matrix, segment_length, segment, projection));
+                               ProjectRows(matrix, order, segment, projection));
       AppendBytes(content, ViewBytes(key));
     }
     return {};
@@ -239,7 +240,8 @@ Result<WeightKeys> WeightKeys::Derive(const Code& code, const model::Model& mode
   AppendBytes(state->content, state->identity);
   for (uint32_t index = 0; index < state->matrices.size(); ++index) {
     CODEDLM_ASSIGN_OR_RETURN(const kernels::MatrixReader matrix, model.OpenMatrix(index));
-    CODEDLM_RETURN_IF_ERROR(state->AppendMatrixKeys(matrix, state->matrices[index].segment_length));
+    CODEDLM_RETURN_IF_ERROR(
+        state->AppendMatrixKeys(matrix, WeightRowOrder(code, model.GetConfig(), index)));
   }
   return WeightKeys(std::move(state));
 }

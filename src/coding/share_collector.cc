@@ -22,35 +22,27 @@ ShareVerdict ShareCollector::CollectPieces(const TileLayout& layout,
                                            SlotMask excluded_slots, const ResultCheck& check,
                                            CheckedResult& result) {
   const Code& code = decoder_.GetCode();
-  layout_ = layout;
-  for (Tile& tile : tiles_) tile.roles = tile.correct_roles = 0;
+  Reset(layout);
   const auto is_counted = [&](const SharePiece& piece) {
     return !HasSlot(excluded_slots, piece.slot);
   };
 
   ShareVerdict verdict;
-  if (result.values.empty() || std::ranges::any_of(pieces, [&](const SharePiece& piece) {
-        return is_counted(piece) && HasUncomparedShare(piece, result);
-      })) {
-    const size_t value_count = layout.shape.GetShareValueCount();
-    if (!layout.is_packed && share_values_.size() < code.GetDeviceCount() * value_count) {
-      share_values_ = Buffer<int32_t>(code.GetDeviceCount() * value_count);
-    }
-    share_value_count_ = 0;
-    wide_shares_.clear();
-    for (const SharePiece& piece : pieces) {
-      if (is_counted(piece) && !LoadPiece(piece))
-        verdict.malformed_slots |= MakeSlotMask(piece.slot);
-    }
-    Buffer<int32_t> values(code.GetDataShardCount() * value_count);
-    if (!FindCheckedResult(check, result, values)) return verdict;
-    verdict.has_changed = !result.values.empty() && result.values != values;
-    if (verdict.has_changed) return verdict;
-    result = {.values = std::move(values), .matched_slots = result.matched_slots};
-    for (uint32_t tile = 0; tile < layout.GetTileCount(); ++tile) {
-      result.share_slots[tile] = code.GetSlots(tiles_[tile].correct_roles, layout.shape.rotation);
-      result.matched_slots[tile] |= result.share_slots[tile];
-    }
+  if (result.previewed_tile_count > 0) {
+    verdict.equals_preview =
+        std::exchange(result.previewed_tile_count, 0) == layout.GetTileCount() &&
+        check.IsResultCorrect(result.values);
+    if (!verdict.equals_preview) result = {};
+    result.matched_slots = result.share_slots;
+  }
+  const bool has_new_share = std::ranges::any_of(pieces, [&](const SharePiece& piece) {
+    return is_counted(piece) && HasUncomparedShare(piece, result);
+  });
+  // No lane waits for the comparison of further shares with a preview that has just passed.
+  if (verdict.equals_preview && has_new_share) return {.is_checked = true, .equals_preview = true};
+  if ((result.values.empty() || has_new_share) &&
+      !CheckPieces(pieces, excluded_slots, check, result, verdict)) {
+    return verdict;
   }
   verdict.is_checked = true;
 
@@ -70,6 +62,59 @@ ShareVerdict ShareCollector::CollectPieces(const TileLayout& layout,
     return true;
   });
   return verdict;
+}
+
+bool ShareCollector::PreviewTiles(const TileLayout& layout, std::span<const SharePiece> pieces,
+                                  SlotMask excluded_slots, uint32_t end_tile,
+                                  CheckedResult& result) {
+  const Code& code = decoder_.GetCode();
+  Reset(layout);
+  LoadPieces(pieces, excluded_slots);
+  result.values.resize(code.GetDataShardCount() * layout.shape.GetShareValueCount());
+  for (uint32_t& tile = result.previewed_tile_count; tile < end_tile; ++tile) {
+    if (!DecodeTile(tile, code.GetAllSlots(), result.values)) {
+      result = {};
+      return false;
+    }
+    result.share_slots[tile] = code.GetSlots(tiles_[tile].correct_roles, layout.shape.rotation);
+  }
+  return true;
+}
+
+void ShareCollector::Reset(const TileLayout& layout) {
+  layout_ = layout;
+  for (Tile& tile : tiles_) tile.roles = tile.correct_roles = 0;
+}
+
+SlotMask ShareCollector::LoadPieces(std::span<const SharePiece> pieces, SlotMask excluded_slots) {
+  const size_t max_count = decoder_.GetCode().GetDeviceCount() * layout_.shape.GetShareValueCount();
+  if (!layout_.is_packed && share_values_.size() < max_count)
+    share_values_ = Buffer<int32_t>(max_count);
+  share_value_count_ = 0;
+  wide_shares_.clear();
+  SlotMask malformed_slots = 0;
+  for (const SharePiece& piece : pieces) {
+    if (!HasSlot(excluded_slots, piece.slot) && !LoadPiece(piece))
+      malformed_slots |= MakeSlotMask(piece.slot);
+  }
+  return malformed_slots;
+}
+
+bool ShareCollector::CheckPieces(std::span<const SharePiece> pieces, SlotMask excluded_slots,
+                                 const ResultCheck& check, CheckedResult& result,
+                                 ShareVerdict& verdict) {
+  const Code& code = decoder_.GetCode();
+  verdict.malformed_slots = LoadPieces(pieces, excluded_slots);
+  Buffer<int32_t> values(code.GetDataShardCount() * layout_.shape.GetShareValueCount());
+  if (!FindCheckedResult(check, result, values)) return false;
+  verdict.has_changed = !result.values.empty() && result.values != values;
+  if (verdict.has_changed) return false;
+  result = {.values = std::move(values), .matched_slots = result.matched_slots};
+  for (uint32_t tile = 0; tile < layout_.GetTileCount(); ++tile) {
+    result.share_slots[tile] = code.GetSlots(tiles_[tile].correct_roles, layout_.shape.rotation);
+    result.matched_slots[tile] |= result.share_slots[tile];
+  }
+  return true;
 }
 
 // Returns false for a malformed piece.
@@ -108,22 +153,29 @@ bool ShareCollector::LoadPiece(const SharePiece& piece) {
   return true;
 }
 
+// Decodes a tile from shares of `basis_roles`, and compares its other shares with the result.
+bool ShareCollector::DecodeTile(uint32_t index, RoleMask basis_roles, std::span<int32_t> values) {
+  Tile& tile = tiles_[index];
+  const RoleMask roles = tile.roles & basis_roles;
+  if (CountSlots(roles) < decoder_.GetCode().GetDataShardCount()) return false;
+  const RoundShape shape = layout_.GetTileShape(index);
+  const std::span tile_values = values.subspan(layout_.GetRange(index).first_row);
+  const size_t stride = layout_.shape.segment_length;
+  tile.correct_roles = decoder_.DecodeResult(shape, tile.shares, roles, tile_values, stride);
+  if (tile.correct_roles == 0) return false;
+  if (roles != tile.roles) {
+    tile.correct_roles |=
+        decoder_.FindConsistentRoles(shape, tile.shares, tile.roles & ~roles, tile_values, stride);
+  }
+  return true;
+}
+
 // Decodes each tile from shares of get_basis_roles(tile), and returns whether the result passes
 // `check`.
 bool ShareCollector::DecodeTiles(const ResultCheck& check, std::span<int32_t> values,
                                  const auto& get_basis_roles) {
   for (uint32_t index = 0; index < layout_.GetTileCount(); ++index) {
-    Tile& tile = tiles_[index];
-    const RoleMask roles = tile.roles & get_basis_roles(index);
-    if (CountSlots(roles) < decoder_.GetCode().GetDataShardCount()) return false;
-    const RoundShape shape = layout_.GetTileShape(index);
-    const std::span tile_values = values.subspan(layout_.GetRange(index).first_row);
-    const size_t stride = layout_.shape.segment_length;
-    tile.correct_roles = decoder_.DecodeResult(shape, tile.shares, roles, tile_values, stride);
-    if (tile.correct_roles == 0) return false;
-    if (roles == tile.roles) continue;
-    tile.correct_roles |=
-        decoder_.FindConsistentRoles(shape, tile.shares, tile.roles & ~roles, tile_values, stride);
+    if (!DecodeTile(index, get_basis_roles(index), values)) return false;
   }
   return check.IsResultCorrect(values);
 }

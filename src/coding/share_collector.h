@@ -20,6 +20,8 @@ struct CheckedResult {
   std::array<SlotMask, kMaxTileCount> digest_slots{};
   // By tile: the share_slots of all calls. If such a share differs later, it was damaged here.
   std::array<SlotMask, kMaxTileCount> matched_slots{};
+  // If positive, `values` have not passed the check yet, and have only this many tiles.
+  uint32_t previewed_tile_count = 0;
 };
 
 // A tile for which a share differs from the accepted result.
@@ -38,6 +40,7 @@ struct ShareVerdict {
   // The pieces give another checked result than an earlier call did. One of the two is wrong, which
   // means that this coordinator's memory is damaged.
   bool has_changed = false;
+  bool equals_preview = false;  // The result has just passed, and PreviewTiles gave all of it.
   SlotMask malformed_slots = 0;
   SlotMask wrong_digest_slots = 0;     // Not evidence: ask these slots for their shares.
   std::vector<WrongTile> wrong_tiles;  // Only if accepted, and at most one for each slot.
@@ -61,6 +64,12 @@ class ShareCollector {
                              SlotMask excluded_slots, const ResultCheck& check,
                              CheckedResult& result);
 
+  // Decodes the tiles from result.previewed_tile_count to `end_tile` without any check. `pieces`
+  // have k shares of each, and `result` has not been checked. Returns false, and clears `result`,
+  // if they give no values. CollectPieces need not decode a complete preview again.
+  bool PreviewTiles(const TileLayout& layout, std::span<const SharePiece> pieces,
+                    SlotMask excluded_slots, uint32_t end_tile, CheckedResult& result);
+
  private:
   struct Tile {
     SharesByRole shares;
@@ -68,9 +77,16 @@ class ShareCollector {
     RoleMask correct_roles = 0;
   };
 
+  void Reset(const TileLayout& layout);
+  // Returns the slots of the malformed ones.
+  SlotMask LoadPieces(std::span<const SharePiece> pieces, SlotMask excluded_slots);
+  // Makes `result` the checked result of `pieces`. Returns false if they give none, or another.
+  bool CheckPieces(std::span<const SharePiece> pieces, SlotMask excluded_slots,
+                   const ResultCheck& check, CheckedResult& result, ShareVerdict& verdict);
   bool FindCheckedResult(const ResultCheck& check, const CheckedResult& previous,
                          std::span<int32_t> values);
   bool LoadPiece(const SharePiece& piece);
+  bool DecodeTile(uint32_t index, RoleMask basis_roles, std::span<int32_t> values);
   bool DecodeTiles(const ResultCheck& check, std::span<int32_t> values,
                    const auto& get_basis_roles);
   RoleMask LocateCorrectShares(const ResultCheck& check);

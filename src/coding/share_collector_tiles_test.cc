@@ -18,11 +18,6 @@ class ShareCollectorTilesTest : public ::testing::Test {
   static constexpr uint32_t kRowCount = 3;
   static constexpr TileMask kAllTiles = 0b111111;
 
-  ShareCollectorTilesTest() {
-    kernels::MultiplyMatrix(model_.ReadMatrix(kMatrixIndex)->view, input_, product_,
-                            product_.size() / kRowCount);
-  }
-
   // `error` is added to the last value of tile `wrong_tile` in the second row.
   void AddPiece(uint32_t slot, TileSelection tiles, int64_t error = 0, uint32_t wrong_tile = 0) {
     ShareValues share =
@@ -59,7 +54,7 @@ class ShareCollectorTilesTest : public ::testing::Test {
   const TileLayout layout_{shape_, kernels::kPanelRows};
   const std::vector<int8_t> input_ =
       DrawIntegers<int8_t>(random_, kRowCount* model_.GetConfig().hidden_size, 8);
-  std::vector<int32_t> product_ = std::vector<int32_t>(8 * shape_.GetShareValueCount());
+  std::vector<int32_t> product_ = MultiplySegments(code_, model_, kMatrixIndex, input_);
   std::vector<SharePiece> pieces_;
   ShareCollector collector_{code_};
 };
@@ -69,6 +64,32 @@ TEST_F(ShareCollectorTilesTest, DecodesEachTileFromOtherDevices) {
   const ShareVerdict verdict = CollectPieces();
   EXPECT_TRUE(verdict.is_accepted);
   EXPECT_THAT(verdict.wrong_tiles, IsEmpty());
+}
+
+TEST_F(ShareCollectorTilesTest, CompletePreviewIsOnlyCheckedAndAWrongOneIsDiscarded) {
+  for (const int64_t error : {0, 1}) {
+    pieces_.clear();
+    const uint32_t plain_slot = code_.GetSlot(0, shape_.rotation);
+    AddPiece(plain_slot, {kAllTiles}, error, 1);
+    for (uint32_t role = 1; role < 8; ++role)
+      AddPiece(code_.GetSlot(role, shape_.rotation), {kAllTiles});
+    CheckedResult result;
+    ASSERT_TRUE(collector_.PreviewTiles(layout_, pieces_, 0, 2, result));
+    ASSERT_TRUE(collector_.PreviewTiles(layout_, pieces_, 0, 6, result));
+    EXPECT_EQ(std::ranges::equal(result.values, product_), error == 0);
+    const auto check = keys_.MakeCheck(kMatrixIndex, input_);
+    ShareVerdict verdict = collector_.CollectPieces(layout_, pieces_, 0, *check, result);
+    EXPECT_EQ(verdict.is_checked, error == 0);
+    EXPECT_EQ(verdict.equals_preview, error == 0);
+    EXPECT_FALSE(verdict.is_accepted);
+
+    for (uint32_t role = 8; role < 11; ++role)
+      AddPiece(code_.GetSlot(role, shape_.rotation), {kAllTiles});
+    verdict = collector_.CollectPieces(layout_, pieces_, 0, *check, result);
+    EXPECT_TRUE(verdict.is_accepted && !verdict.equals_preview && !verdict.has_changed);
+    EXPECT_TRUE(std::ranges::equal(result.values, product_));
+    EXPECT_EQ(verdict.wrong_tiles.size(), error);
+  }
 }
 
 TEST_F(ShareCollectorTilesTest, NeedsAQuorumInEveryTile) {

@@ -138,22 +138,4 @@ ShareDigest ReadPieceDigest(const SharePiece& piece, uint32_t tile) {
   return digest;
 }
 
-Bytes EncodeInputRows(std::span<const int8_t> input, size_t column_count) {
-  Bytes bytes;
-  bytes.reserve(input.size() / column_count * ComputeRiceSizeBound(column_count, 8));
-  for (; !input.empty(); input = input.subspan(column_count)) {
-    AppendRiceCode(input.first(column_count), bytes);
-  }
-  return bytes;
-}
-
-bool DecodeInputRows(ByteView bytes, size_t column_count, std::span<int8_t> input) {
-  for (; !input.empty(); input = input.subspan(column_count)) {
-    const Result<DecodedRiceCode> code = DecodeRiceCode(bytes, input.first(column_count));
-    if (!code.IsOk()) return false;
-    bytes = bytes.subspan(code->byte_count);
-  }
-  return bytes.empty();
-}
-
 }  // namespace codedlm::coding

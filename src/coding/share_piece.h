@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "coding/input_layout.h"
 #include "coding/tile_layout.h"
 
 // The form in which inputs and shares travel. docs/design/coding.md has the bytes.
@@ -55,11 +56,5 @@ bool ReadPieceValues(const SharePiece& piece, std::span<int64_t> values);
 
 // `tile` is one of the piece's digest tiles.
 ShareDigest ReadPieceDigest(const SharePiece& piece, uint32_t tile);
-
-// Entropy-codes each row of `input`, int8[row][column_count]. The results concatenate.
-Bytes EncodeInputRows(std::span<const int8_t> input, size_t column_count);
-
-// Returns whether `bytes` are exactly the rows of `input`, which it writes.
-bool DecodeInputRows(ByteView bytes, size_t column_count, std::span<int8_t> input);
 
 }  // namespace codedlm::coding

@@ -11,6 +11,7 @@
 #include "coding/code.h"
 #include "coding/packed_integers.h"
 #include "coding/share_collector.h"
+#include "coding/weight_row_order.h"
 #include "model/generated_model.h"
 
 // Slow, obvious forms of this module's operations, for its tests.
@@ -45,6 +46,28 @@ inline SlotMask CollectSlots(std::span<const uint32_t> slots) {
   SlotMask mask = 0;
   for (const uint32_t slot : slots) mask |= MakeSlotMask(slot);
   return mask;
+}
+
+// Returns the result of a weight round: [input row][k][segment length].
+inline std::vector<int32_t> MultiplySegments(const Code& code, const model::Model& model,
+                                             uint32_t matrix_index, std::span<const int8_t> input) {
+  const model::OwnedMatrix matrix = *model.ReadMatrix(matrix_index);
+  const WeightRowOrder order(code, model.GetConfig(), matrix_index);
+  const size_t length = order.GetSegmentLength();
+  const size_t column_count = matrix.view.GetColumnCount();
+  std::vector<int32_t> result;
+  std::vector<int32_t> product(matrix.view.GetRowCount());
+  for (; !input.empty(); input = input.subspan(column_count)) {
+    kernels::MultiplyMatrix(matrix.view, input.first(column_count), product, product.size());
+    for (size_t segment = 0; segment < code.GetDataShardCount(); ++segment) {
+      const size_t offset = result.size();
+      result.resize(offset + length);
+      order.VisitRuns(segment, {0, length}, [&](size_t row, kernels::RowRange run) {
+        std::copy_n(&product[run.first_row], run.row_count, &result[offset + row]);
+      });
+    }
+  }
+  return result;
 }
 
 inline ShareValues EncodeNaively(const Code& code, const RoundShape& shape,

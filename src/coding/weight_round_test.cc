@@ -18,6 +18,7 @@ model::ModelConfig MakeWeightConfig(uint32_t weight_bits) {
   model::ModelConfig config = *model::GetPresetConfig("tiny");
   config.layer_count = 1;
   config.feed_forward_size = 102;
+  config.feed_forward_block_size = 32;
   config.vocabulary_size = 259;
   config.weight_bits = weight_bits;
   return config;
@@ -28,11 +29,9 @@ struct WeightRound {
   WeightRound(SplitMix64& random, const Code& code, const model::Model& model,
               uint32_t matrix_index)
       : shape(GetWeightRoundShape(code, model.GetConfig(), matrix_index, 3)),
-        result(shape.GetShareValueCount() * code.GetDataShardCount()) {
-    const model::OwnedMatrix matrix = *model.ReadMatrix(matrix_index);
-    input = DrawIntegers<int8_t>(random, shape.vector_count * matrix.view.GetColumnCount(), 8);
-    kernels::MultiplyMatrix(matrix.view, input, result, result.size() / shape.vector_count);
-  }
+        input(DrawIntegers<int8_t>(
+            random, size_t{3} * model.GetConfig().GetMatrixShape(matrix_index).column_count, 8)),
+        result(MultiplySegments(code, model, matrix_index, input)) {}
 
   RoundShape shape;
   std::vector<int8_t> input;
@@ -73,7 +72,7 @@ TEST_P(WeightRoundTest, SharesEncodeThePlainProductAndLiarsAreLocated) {
 TEST(WeightShardTest, ParityShareMayExceedInt32) {
   const Code code = *Code::Create(14, 8, 2);
   constexpr size_t kColumnCount = 1 << 15;
-  // Every product has the sign of the first parity role's coefficient. Matrix 0 is not rotated.
+  // Every product has the sign of the first parity role's coefficient.
   std::vector<int8_t> weights;
   std::vector<int32_t> result;
   for (const int8_t coefficient : code.GetGeneratorRow(8)) {
@@ -84,8 +83,11 @@ TEST(WeightShardTest, ParityShareMayExceedInt32) {
       kernels::PackMatrix<int8_t>(8, kColumnCount, std::span<const int8_t>(weights));
   const kernels::MatrixReader reader =
       *kernels::MatrixReader::Open(kernels::MakeMemoryMatrixSource(matrix));
+  model::ModelConfig config = model::kMicroModelConfig;
+  config.vocabulary_size = 8;
+  config.layer_count = 7;  // The LM head is then not rotated.
   const Bytes shard =
-      EncodeWeightShard(code, model::GeneratedModel().GetModel(), 0, reader, 8)->bytes;
+      EncodeWeightShard(code, model::GeneratedModel(config).GetModel(), 28, reader, 8)->bytes;
   const Bytes share =
       ComputeWeightShare(*WeightShardView::Parse(shard), std::vector<int8_t>(kColumnCount, -128));
   EXPECT_GT((*UnpackIntegers(share, 1))[0], INT32_MAX);

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/random.h"
+#include "coding/weight_row_order.h"
 #include "coding/weight_shard.h"
 #include "coding/weight_shard_format.h"
 #include "kernels/instruction_set.h"
@@ -32,13 +33,14 @@ template <typename T>
 class SegmentCombiner {
  public:
   SegmentCombiner(const kernels::MatrixReader& matrix, std::span<const int8_t> coefficients,
-                  size_t segment_length)
+                  const WeightRowOrder& order)
       : matrix_(matrix),
         coefficients_(coefficients),
-        segment_length_(segment_length),
+        order_(order),
+        segment_length_(order.GetSegmentLength()),
         probes_(MakeProbes(matrix.GetColumnCount())),
         values_(kernels::kPanelRows * matrix.GetColumnCount()),
-        probe_products_(kProbeCount * segment_length) {}
+        probe_products_(kProbeCount * segment_length_) {}
 
   Result<EncodedWeightShard> PackCombination(const kernels::PackingOptions& options) {
     Bytes bytes =
@@ -55,18 +57,18 @@ class SegmentCombiner {
     for (size_t probe = 0; probe < kProbeCount; ++probe) {
       std::fill_n(&probe_products_[probe * segment_length_ + first_row], row_count, 0);
     }
-    for (size_t segment = 0; segment < coefficients_.size() && status_.IsOk(); ++segment) {
-      const size_t source_row = segment * segment_length_ + first_row;
-      if (coefficients_[segment] == 0 || source_row >= matrix_.GetRowCount()) continue;
-      size_t done_count = 0;
-      status_ = matrix_.VisitRows(
-          source_row, std::min(row_count, matrix_.GetRowCount() - source_row),
-          [&](const kernels::PackedMatrixView& panel, size_t panel_row, size_t count) {
-            AddValues(panel, {panel_row, count}, coefficients_[segment],
-                      &sums[done_count * panel.GetColumnCount()]);
-            AddProducts(panel, {panel_row, count}, coefficients_[segment], first_row + done_count);
-            done_count += count;
-          });
+    for (size_t segment = 0; segment < coefficients_.size(); ++segment) {
+      if (coefficients_[segment] == 0) continue;
+      order_.VisitRuns(segment, {first_row, row_count}, [&](size_t row, kernels::RowRange run) {
+        const auto add_rows = [&](const kernels::PackedMatrixView& panel, size_t panel_row,
+                                  size_t count) {
+          AddValues(panel, {panel_row, count}, coefficients_[segment],
+                    &sums[(row - first_row) * panel.GetColumnCount()]);
+          AddProducts(panel, {panel_row, count}, coefficients_[segment], row);
+          row += count;
+        };
+        if (status_.IsOk()) status_ = matrix_.VisitRows(run.first_row, run.row_count, add_rows);
+      });
     }
   }
 
@@ -94,6 +96,7 @@ class SegmentCombiner {
 
   const kernels::MatrixReader& matrix_;
   std::span<const int8_t> coefficients_;
+  WeightRowOrder order_;
   size_t segment_length_;
   kernels::MatrixInput probes_;
   Buffer<int8_t> values_;
@@ -104,9 +107,9 @@ class SegmentCombiner {
 template <typename T>
 Result<EncodedWeightShard> PackSegmentCombination(const kernels::MatrixReader& matrix,
                                                   std::span<const int8_t> coefficients,
-                                                  size_t segment_length,
+                                                  const WeightRowOrder& order,
                                                   const kernels::PackingOptions& options) {
-  return SegmentCombiner<T>(matrix, coefficients, segment_length).PackCombination(options);
+  return SegmentCombiner<T>(matrix, coefficients, order).PackCombination(options);
 }
 
 }  // namespace
@@ -123,7 +126,8 @@ Result<EncodedWeightShard> EncodeWeightShard(const Code& code, const model::Mode
                                                   slot}};
   CODEDLM_ASSIGN_OR_RETURN(
       EncodedWeightShard shard,
-      pack(matrix, code.GetGeneratorRow(role), code.GetSegmentLength(matrix.GetRowCount()),
+      pack(matrix, code.GetGeneratorRow(role),
+           WeightRowOrder(code, model.GetConfig(), matrix_index),
            {.min_value_bits = model.GetConfig().GetMinValueBits(), .prefix_size = sizeof(header)}));
   std::memcpy(shard.bytes.data(), &header, sizeof(header));
   shard.digest = ComputeDigest(shard.bytes);

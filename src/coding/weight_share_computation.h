@@ -1,40 +1,57 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <variant>
 
-#include "base/thread_pool.h"
+#include "coding/input_layout.h"
 #include "coding/share_piece.h"
-#include "kernels/matrix_multiply.h"
 #include "kernels/packed_matrix.h"
 
 namespace codedlm::coding {
 
-// A device's share of one weight round: collects the input rows, and then multiplies in steps.
+// A device's share of one weight round: its input so far, and the sums of its tiles so far. A
+// ShareMultiplier advances it.
 class WeightShareComputation {
  public:
-  // `shard` must outlive this object.
-  WeightShareComputation(const kernels::PackedMatrixView& shard, uint32_t row_count);
+  // `shard` must outlive this object. `layout` covers all input rows.
+  WeightShareComputation(const kernels::PackedMatrixView& shard, const InputLayout& input_layout,
+                         const TileLayout& layout, TileSelection tiles);
 
-  // Appends `row_count` rows from EncodeInputRows. Returns false if they are malformed or too many.
-  bool AddInputRows(ByteView bytes, uint32_t row_count);
-  uint32_t GetInputRowCount() const { return input_row_count_; }
-  bool HasAllInput() const { return input_row_count_ == row_count_; }
-
-  // Multiplies `rows` of the shard, which start at a multiple of kPanelRows. Requires all input.
-  // With a null `pool` the calling thread does all the work.
-  void ComputeRows(kernels::RowRange rows, ThreadPool* pool);
+  // Appends the parts from `first_part` on. Returns false if they are malformed or not the next.
+  bool AddInput(ByteView bytes, uint32_t first_part, uint32_t part_count);
+  bool HasAllInput() const { return part_count_ == input_layout_.GetPartCount(); }
+  // Returns how many blocks have arrived for all rows.
+  uint32_t CountInputBlocks() const { return part_count_ / input_layout_.row_count; }
+  // Returns how many blocks every requested tile has been multiplied by.
+  uint32_t CountMultipliedBlocks() const;
+  TileMask GetComputedTiles() const { return computed_tiles_; }
 
   // Appends the computed `tiles` of the group that has `layout` and starts at input `first_row`.
   void AppendPiece(const TileLayout& layout, uint32_t group, uint32_t first_row,
                    TileSelection tiles, Bytes& payload) const;
 
  private:
+  friend class ShareMultiplier;
+
+  // All rows of a tile have the sums of `block_count` blocks, and its first `row_count` rows have
+  // those of all blocks.
+  struct TileProgress {
+    uint32_t block_count = 0;
+    uint32_t row_count = 0;
+
+    bool operator==(const TileProgress&) const = default;
+  };
+
   const kernels::PackedMatrixView* shard_;
-  uint32_t row_count_;
-  uint32_t input_row_count_ = 0;
-  Buffer<int8_t> input_;                                  // [row][column], until it is packed.
-  kernels::MatrixInput packed_input_;                     // Once all rows are there.
+  InputLayout input_layout_;
+  TileLayout layout_;
+  TileSelection tiles_;
+  uint64_t serial_number_ = 0;  // Given by the multiplier, which never reuses one.
+  uint32_t part_count_ = 0;
+  TileMask computed_tiles_ = 0;
+  std::array<TileProgress, kMaxTileCount> progress_{};
+  Buffer<int8_t> input_;                                  // [row][column]
   std::variant<Buffer<int32_t>, Buffer<int64_t>> share_;  // [row][segment_length]
 };
 

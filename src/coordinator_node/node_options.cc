@@ -34,6 +34,7 @@ coordinator::LaneTuning ChooseLaneTuning(const model::ModelConfig& config) {
   constexpr uint32_t kMinLaneInputBytes = 32 << 10;
   constexpr uint32_t kMinGroupInputBytes = 8 << 10;
   coordinator::LaneTuning tuning;
+  tuning.merges_lanes = tuning.min_lane_row_count * config.hidden_size >= kMinLaneInputBytes;
   tuning.min_lane_row_count =
       std::max(tuning.min_lane_row_count, kMinLaneInputBytes / config.hidden_size);
   tuning.group_row_count =

@@ -5,8 +5,6 @@
 namespace codedlm::device {
 namespace {
 
-// In multiplications, on one thread.
-constexpr uint64_t kStepCost = 12'000'000;
 // A reply has an eighth of its round's values, within these limits.
 constexpr size_t kMinReplyValueCount = 1500;
 constexpr size_t kMaxReplyValueCount = 6000;
@@ -34,10 +32,8 @@ std::optional<DeviceRound> DeviceRound::Create(ShareService& service,
   }
   const kernels::PackedMatrixView& matrix = shard->GetMatrix();
   DeviceRound round(service, request, tiles, std::move(groups));
-  round.weights_.emplace(matrix, work.row_count());
-  const uint64_t row_cost = matrix.GetColumnCount() *
-                            std::max<uint64_t>(work.row_count(), kernels::kMemoryBoundInputCount);
-  round.step_row_count_ = RoundUp(DivideRoundingUp(kStepCost, row_cost), 2 * kernels::kPanelRows);
+  round.weights_.emplace(matrix, GetInputLayout(service.GetSpec(), work), round.groups_[0].layout,
+                         tiles);
   round.memory_bytes_ =
       work.row_count() * (2 * matrix.GetColumnCount() + sizeof(int32_t) * matrix.GetRowCount());
   return round;
@@ -55,7 +51,7 @@ DeviceRound::DeviceRound(ShareService& service, const proto::RoundRequest& reque
 
 DeviceRound::State DeviceRound::GetState() const {
   if (weights_ ? !weights_->HasAllInput() : cache_input_ == nullptr) return State::kReceivingInput;
-  if (computed_tiles_ != tiles_.GetTiles()) return State::kComputing;
+  if (GetComputedTiles() != tiles_.GetTiles()) return State::kComputing;
   return unsent_tiles_.back() != 0 ? State::kSending : State::kDone;
 }
 
@@ -68,48 +64,35 @@ ByteView DeviceRound::PredictNextWeights() const {
 }
 
 bool DeviceRound::AddInput(const proto::RoundRequest& frame, const SharedBytes& payload) {
-  if (weights_) {
-    return frame.first_input_row() == weights_->GetInputRowCount() &&
-           weights_->AddInputRows(*payload, frame.input_row_count());
-  }
+  if (weights_)
+    return weights_->AddInput(*payload, frame.first_input_part(), frame.input_part_count());
   cache_input_ = payload;
   memory_bytes_ = payload->size();
   return true;
 }
 
 Duration DeviceRound::GetStepDelay() const {
-  // Shares are due early, so that whole groups exist while the link still has much to carry.
-  if (!weights_ || (tiles_.shares & ~computed_tiles_) != 0) {
-    return GetLinkTime(CountValues(computed_tiles_)) / 4;
-  }
-  return std::chrono::microseconds(request_.reply_microseconds()) + kDigestDelay;
+  const coding::TileMask computed_tiles = GetComputedTiles();
+  if (weights_ && (tiles_.shares & ~computed_tiles) == 0)
+    return std::chrono::microseconds(request_.reply_microseconds()) + kDigestDelay;
+  // Unless the round is streamed, shares are due early, so that whole groups exist while the link
+  // still has much to carry.
+  return GetLinkTime(CountValues(computed_tiles)) / (request_.weights().is_streamed() ? 1 : 4);
 }
 
-bool DeviceRound::ComputeStep(ThreadPool* pool) {
-  if (!weights_) {
-    cache_share_ = service_->ComputeCacheShare(request_.cache(), *cache_input_);
-    computed_tiles_ = tiles_.GetTiles();
-    return cache_share_ != nullptr;
-  }
-  const coding::TileMask shares = tiles_.shares & ~computed_tiles_;
-  coding::TileMask tiles = shares != 0 ? shares : tiles_.digests & ~computed_tiles_;
-  size_t free_count = step_row_count_ * (pool == nullptr ? 1 : pool->GetThreadCount());
-  // A step is a part of one tile, or whole tiles.
-  do {
-    const uint32_t tile = std::countr_zero(tiles);
-    const kernels::RowRange rows = groups_[0].layout.GetRange(tile);
-    const size_t row_count = std::min(free_count, rows.row_count - computed_row_count_);
-    weights_->ComputeRows({rows.first_row + computed_row_count_, row_count}, pool);
-    free_count -= row_count;
-    computed_row_count_ = (computed_row_count_ + row_count) % rows.row_count;
-    if (computed_row_count_ == 0) computed_tiles_ |= coding::MakeSlotMask(tile);
-    tiles &= ~computed_tiles_;
-  } while (tiles != 0 && free_count >= groups_[0].layout.tile_length);
-  return true;
+bool DeviceRound::ComputeCacheShare() {
+  cache_share_ = service_->ComputeCacheShare(request_.cache(), *cache_input_);
+  return cache_share_ != nullptr;
+}
+
+coding::TileMask DeviceRound::GetComputedTiles() const {
+  if (weights_) return weights_->GetComputedTiles();
+  return cache_share_ != nullptr ? tiles_.GetTiles() : 0;
 }
 
 coding::TileMask DeviceRound::GetSendableTiles() const {
-  return computed_tiles_ == tiles_.GetTiles() ? computed_tiles_ : computed_tiles_ & tiles_.shares;
+  const coding::TileMask tiles = GetComputedTiles();
+  return tiles == tiles_.GetTiles() ? tiles : tiles & tiles_.shares;
 }
 
 bool DeviceRound::HasReply() const {
@@ -121,28 +104,43 @@ bool DeviceRound::HasReply() const {
 DeviceRound::Reply DeviceRound::TakeReply() {
   Bytes payload;
   payload.reserve(4 * min_reply_value_count_);
-  const bool has_all_shares = (tiles_.shares & ~computed_tiles_) == 0;
+  const coding::TileMask tiles = GetSendableTiles();
   const size_t remaining_count = CountValues(tiles_.shares) - sent_value_count_;
   // The last reply of a round is not much shorter than the others.
-  const size_t max_count = has_all_shares && 2 * remaining_count < 3 * min_reply_value_count_
-                               ? SIZE_MAX
-                               : min_reply_value_count_;
+  const size_t max_count =
+      (tiles_.shares & ~tiles) == 0 && 2 * remaining_count < 3 * min_reply_value_count_
+          ? SIZE_MAX
+          : min_reply_value_count_;
   size_t value_count = 0;
-  for (uint32_t index = 0; index < groups_.size() && value_count < max_count; ++index) {
-    const coding::TileMask tiles = unsent_tiles_[index] & GetSendableTiles();
-    if (tiles == 0) continue;
-    unsent_tiles_[index] &= ~tiles;
-    const InputGroup& group = groups_[index];
-    const coding::TileSelection selection{tiles_.shares & tiles, tiles_.digests & tiles};
-    value_count += group.layout.CountValues(selection.shares);
-    if (weights_) {
-      weights_->AppendPiece(group.layout, index, group.first_row, selection, payload);
-    } else {
-      coding::AppendPackedPiece(*cache_share_, selection, payload);
+  size_t piece_count = 0;
+  const auto append_groups = [&](coding::TileMask piece_tiles) {
+    for (uint32_t index = 0; index < groups_.size(); ++index) {
+      if (value_count >= max_count || piece_count == coding::kMaxPieceCount) return;
+      if ((unsent_tiles_[index] & piece_tiles) == 0) continue;
+      value_count += AppendPiece(index, piece_tiles, payload);
+      ++piece_count;
     }
+  };
+  if (request_.weights().is_streamed()) {
+    coding::ForEachSlot(tiles & tiles_.shares,
+                        [&](uint32_t tile) { append_groups(coding::MakeSlotMask(tile)); });
   }
+  append_groups(tiles);
   sent_value_count_ += value_count;
   return {std::move(payload), GetLinkTime(value_count)};
+}
+
+size_t DeviceRound::AppendPiece(uint32_t group_index, coding::TileMask tiles, Bytes& payload) {
+  tiles &= unsent_tiles_[group_index];
+  unsent_tiles_[group_index] &= ~tiles;
+  const InputGroup& group = groups_[group_index];
+  const coding::TileSelection selection{tiles_.shares & tiles, tiles_.digests & tiles};
+  if (weights_) {
+    weights_->AppendPiece(group.layout, group_index, group.first_row, selection, payload);
+  } else {
+    coding::AppendPackedPiece(*cache_share_, selection, payload);
+  }
+  return group.layout.CountValues(selection.shares);
 }
 
 size_t DeviceRound::CountValues(coding::TileMask tiles) const {

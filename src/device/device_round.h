@@ -11,8 +11,8 @@
 
 namespace codedlm::device {
 
-// One request on a device, from its first input row to its last reply. It computes its shares
-// first, and then its digests, for which no round waits.
+// One request on a device, from the first part of its input to its last reply. It computes its
+// shares first, and then its digests, for which no round waits.
 class DeviceRound {
  public:
   enum class State { kReceivingInput, kComputing, kSending, kDone };
@@ -28,14 +28,18 @@ class DeviceRound {
   ByteView PredictNextWeights() const;
   size_t GetMemoryBytes() const { return memory_bytes_; }
 
-  // State kReceivingInput. Returns false unless `frame` has the next rows.
+  // State kReceivingInput. Returns false unless `frame` has the next parts.
   bool AddInput(const proto::RoundRequest& frame, const SharedBytes& payload);
 
   // State kComputing. Returns how long after the start of its replies the next step is due.
   Duration GetStepDelay() const;
-  // State kComputing. Computes for about 0.1 ms on each thread of `pool`. Returns false if a cache
-  // block is missing.
-  bool ComputeStep(ThreadPool* pool);
+  // Returns null for a cache round. A ShareMultiplier advances the others, also in kReceivingInput.
+  coding::WeightShareComputation* GetWeights() { return weights_ ? &*weights_ : nullptr; }
+  const coding::WeightShareComputation* GetWeights() const {
+    return weights_ ? &*weights_ : nullptr;
+  }
+  // State kComputing, of a cache round. Returns false if a block is missing.
+  bool ComputeCacheShare();
 
   // Returns whether enough is computed for a reply.
   bool HasReply() const;
@@ -44,15 +48,19 @@ class DeviceRound {
     Bytes payload;
     Duration link_time{};  // Its part of the request's reply time.
   };
-  // Takes the computed tiles of the lowest groups, so that the coordinator can start on those.
+  // Takes the computed tiles of the lowest groups, or of a streamed round the lowest tiles, so that
+  // the coordinator can start on those.
   Reply TakeReply();
 
  private:
   DeviceRound(ShareService& service, const proto::RoundRequest& request,
               coding::TileSelection tiles, std::vector<InputGroup> groups);
 
+  coding::TileMask GetComputedTiles() const;
   // Returns the computed share tiles, and the digest tiles once all are computed.
   coding::TileMask GetSendableTiles() const;
+  // Appends a piece with the unsent ones of `tiles`. Returns its value count.
+  size_t AppendPiece(uint32_t group_index, coding::TileMask tiles, Bytes& payload);
   // Returns the values that all groups have in `tiles`.
   size_t CountValues(coding::TileMask tiles) const;
   Duration GetLinkTime(size_t value_count) const;
@@ -62,14 +70,11 @@ class DeviceRound {
   coding::TileSelection tiles_;
   std::vector<InputGroup> groups_;
   std::vector<coding::TileMask> unsent_tiles_;  // By group.
-  coding::TileMask computed_tiles_ = 0;
-  size_t computed_row_count_ = 0;  // Of the next tile.
-  size_t sent_value_count_ = 0;    // Of the shares.
+  size_t sent_value_count_ = 0;                 // Of the shares.
   size_t min_reply_value_count_ = 0;
   size_t memory_bytes_ = 0;
 
   std::optional<coding::WeightShareComputation> weights_;
-  size_t step_row_count_ = 0;  // On one thread.
   SharedBytes cache_input_;
   SharedBytes cache_share_;
 };

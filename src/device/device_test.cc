@@ -85,7 +85,7 @@ TEST_F(DeviceTest, InvalidRoundsAreNotReady) {
   proto::RoundRequest missing_tile = testing::MakeWeightRound(0, 1);
   missing_tile.mutable_share_tiles()->Resize(coding::kMaxDeviceCount, 2);
   proto::RoundRequest too_many_rows = testing::MakeWeightRound(0, 1);
-  too_many_rows.set_input_row_count(2);
+  too_many_rows.set_input_part_count(2);
   const std::vector<std::pair<proto::RoundRequest, size_t>> rounds = {
       {{}, 0},
       {bad_tile_length, 32},

@@ -33,4 +33,9 @@ std::vector<InputGroup> ListInputGroups(const ServiceSpec& spec, const proto::We
   return groups;
 }
 
+coding::InputLayout GetInputLayout(const ServiceSpec& spec, const proto::WeightRound& round) {
+  return coding::MakeInputLayout(spec.config, round.matrix_index(), round.row_count(),
+                                 round.has_input_blocks());
+}
+
 }  // namespace codedlm::device

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "coding/input_layout.h"
 #include "coding/tile_layout.h"
 #include "device/service_spec.h"
 #include "protocol/device.pb.h"
@@ -20,5 +21,8 @@ struct InputGroup {
 
 // Returns the groups of an untrusted request, or none if it is invalid.
 std::vector<InputGroup> ListInputGroups(const ServiceSpec& spec, const proto::WeightRound& round);
+
+// Requires a request that has groups.
+coding::InputLayout GetInputLayout(const ServiceSpec& spec, const proto::WeightRound& round);
 
 }  // namespace codedlm::device

@@ -17,11 +17,21 @@ constexpr size_t kMaxUnsentBytes = size_t{32} << 20;
 constexpr int kMaxBulkDelaySteps = 2;
 constexpr size_t kPrefetchStepBytes = 128 << 10;
 
+bool IsMerged(const proto::RoundRequest& request) {
+  return request.has_weights() && request.merged_lane() > 0 &&
+         request.merged_lane() <= protocol::kMergedLaneCount;
+}
+
 }  // namespace
 
 RoundServer::RoundServer(EventLoop& loop, Transport& transport, uint32_t slot,
                          uint32_t coordinator_count, ThreadPool* pool)
-    : loop_(loop), transport_(transport), slot_(slot), pool_(pool), links_(coordinator_count) {}
+    : loop_(loop),
+      transport_(transport),
+      slot_(slot),
+      multiplier_(pool),
+      positions_(coordinator_count),
+      links_(coordinator_count) {}
 
 void RoundServer::HandleRequest(uint32_t coordinator_id, const proto::RoundRequest& request,
                                 const SharedBytes& payload, ShareService* service) {
@@ -30,39 +40,93 @@ void RoundServer::HandleRequest(uint32_t coordinator_id, const proto::RoundReque
     return entry.coordinator_id == coordinator_id && other.lane() == request.lane() &&
            other.round_id() < request.first_open_round_id();
   });
+  if (service != nullptr && IsMerged(request)) {
+    RecordPosition(coordinator_id, request, service->GetSpec());
+    ScheduleStep();
+  }
   if (GetRequestedTiles(request, slot_).GetTiles() == 0) return;
   const auto entry = FindOrAddRound(coordinator_id, request, service);
   if (entry == entries_.end()) {
-    if (request.first_input_row() == 0) SendReply(coordinator_id, request.round_id());
+    if (request.first_input_part() == 0) SendReply(coordinator_id, request.round_id());
     return;
   }
   if (!entry->round.AddInput(request, payload)) {
     entries_.erase(entry);
     return SendReply(coordinator_id, request.round_id());
   }
-  if (entry->round.GetState() == State::kReceivingInput) return;
-
-  entry->input_time = loop_.GetTime();
-  entry->start_time =
-      entry->input_time + std::chrono::microseconds(request.reply_delay_microseconds());
-  if (request.keep_alive_microseconds() > 0) {
-    Link& link = links_[coordinator_id];
-    link.keep_alive_period = std::chrono::microseconds(request.keep_alive_microseconds());
-    link.keep_alive_time =
-        std::min(link.keep_alive_time, entry->input_time + link.keep_alive_period);
-  }
+  if (entry->round.GetState() != State::kReceivingInput) StartRound(*entry, request);
   ScheduleStep();
+}
+
+void RoundServer::RecordPosition(uint32_t coordinator_id, const proto::RoundRequest& request,
+                                 const ServiceSpec& spec) {
+  const proto::WeightRound& work = request.weights();
+  if (work.matrix_index() >= spec.config.GetMatrixCount() ||
+      !protocol::IsValidRowCount(work.row_count())) {
+    return;
+  }
+  const uint32_t block_count =
+      (request.first_input_part() + request.input_part_count()) / work.row_count();
+  const bool is_complete = block_count >= GetInputLayout(spec, work).block_count;
+  positions_.RecordPosition(
+      coordinator_id, request.merged_lane(),
+      {work.matrix_index(), is_complete ? LanePositions::kAllBlocks : block_count,
+       loop_.GetTime()});
+}
+
+void RoundServer::StartRound(Entry& entry, const proto::RoundRequest& last_frame) {
+  using std::chrono::microseconds;
+  entry.input_time = loop_.GetTime();
+  entry.start_time = entry.input_time + microseconds(last_frame.reply_delay_microseconds());
+  if (IsMerged(entry.round.GetRequest()))
+    entry.hold_end_time = entry.input_time + microseconds(last_frame.hold_microseconds());
+  if (last_frame.keep_alive_microseconds() == 0) return;
+  Link& link = links_[entry.coordinator_id];
+  link.keep_alive_period = microseconds(last_frame.keep_alive_microseconds());
+  link.keep_alive_time = std::min(link.keep_alive_time, entry.input_time + link.keep_alive_period);
+}
+
+uint32_t RoundServer::CountCommonBlocks(const Entry& entry, TimePoint now) const {
+  const proto::RoundRequest& request = entry.round.GetRequest();
+  if (!IsMerged(request)) return LanePositions::kAllBlocks;
+  return positions_.CountCommonBlocks(entry.coordinator_id, request.merged_lane(),
+                                      request.weights().matrix_index(), entry.matrix_count, now);
+}
+
+TimePoint RoundServer::ReleaseHeldRounds() {
+  const TimePoint now = loop_.GetTime();
+  const auto get_position = [](const Entry& entry) {
+    const proto::RoundRequest& request = entry.round.GetRequest();
+    return std::pair(request.merged_lane(), request.weights().matrix_index());
+  };
+  TimePoint next_time = TimePoint::max();
+  for (const Entry& entry : entries_) {
+    if (!entry.hold_end_time) continue;
+    if (now < *entry.hold_end_time && CountCommonBlocks(entry, now) != LanePositions::kAllBlocks) {
+      next_time = std::min(next_time, *entry.hold_end_time);
+      continue;
+    }
+    for (Entry& other : entries_) {
+      if (!other.hold_end_time || get_position(other) != get_position(entry)) continue;
+      other.hold_end_time.reset();
+      other.held_time = now - std::exchange(other.input_time, now);
+      other.start_time = std::max(other.start_time, now);
+      ScheduleStep();
+    }
+  }
+  return next_time;
 }
 
 void RoundServer::DropRounds(uint32_t coordinator_id) {
   predicted_weights_ = {};
+  positions_.RemoveCoordinator(coordinator_id);
   entries_.remove_if([&](const Entry& entry) { return entry.coordinator_id == coordinator_id; });
 }
 
 RoundServer::EntryIterator RoundServer::FindOrAddRound(uint32_t coordinator_id,
                                                        const proto::RoundRequest& request,
                                                        ShareService* service) {
-  if (request.first_input_row() > 0) {
+  if (request.first_input_part() > 0) {
     return std::ranges::find_if(entries_, [&](const Entry& entry) {
       return entry.coordinator_id == coordinator_id &&
              entry.round.GetRequest().round_id() == request.round_id() &&
@@ -81,7 +145,10 @@ RoundServer::EntryIterator RoundServer::FindOrAddRound(uint32_t coordinator_id,
   }
   std::optional<DeviceRound> round = DeviceRound::Create(*service, request, slot_);
   if (!round) return entries_.end();
-  return entries_.insert(entries_.end(), {coordinator_id, std::move(*round)});
+  return entries_.insert(entries_.end(),
+                         {.coordinator_id = coordinator_id,
+                          .round = std::move(*round),
+                          .matrix_count = service->GetSpec().config.GetMatrixCount()});
 }
 
 // The zero delay delivers all input that has arrived, so superseded rounds are never computed.
@@ -94,29 +161,73 @@ void RoundServer::ScheduleStep() {
 }
 
 void RoundServer::RunStep() {
-  const bool is_bulk_due = bulk_delay_steps_ >= kMaxBulkDelaySteps;
-  const auto next = std::ranges::min_element(entries_, {}, [&](const Entry& entry) {
-    const proto::RoundRequest& request = entry.round.GetRequest();
-    const bool is_computing = entry.round.GetState() == State::kComputing;
-    return std::tuple(!is_computing, request.is_background(), request.is_bulk() != is_bulk_due,
-                      entry.input_time + (entry.start_time - entry.input_time) / 2 +
-                          (is_computing ? entry.round.GetStepDelay() : Duration()));
-  });
-  if (next != entries_.end() && next->round.GetState() == State::kComputing) {
+  ReleaseHeldRounds();
+  if (const auto next = FindNextRound(); next != entries_.end()) {
     ScheduleStep();
+    const bool is_bulk_due = bulk_delay_steps_ >= kMaxBulkDelaySteps;
     bulk_delay_steps_ =
         is_bulk_due || next->round.GetRequest().is_bulk() ? 0 : bulk_delay_steps_ + 1;
-    if (!next->round.ComputeStep(pool_)) {
+    if (const coding::WeightShareComputation* weights = next->round.GetWeights()) {
+      MultiplyWeights(*next, weights->CountInputBlocks());
+      predicted_weights_ = next->round.PredictNextWeights();
+    } else if (!next->round.ComputeCacheShare()) {
       SendReply(next->coordinator_id, next->round.GetRequest().round_id());
       entries_.erase(next);
-    } else {
-      predicted_weights_ = next->round.PredictNextWeights();
     }
+  } else if (MultiplyEarlyBlocks()) {
+    ScheduleStep();
   } else if (!predicted_weights_.empty()) {
     ScheduleStep();
     PrefetchWeights();
   }
   SendDueReplies();
+}
+
+RoundServer::EntryIterator RoundServer::FindNextRound() {
+  const bool is_bulk_due = bulk_delay_steps_ >= kMaxBulkDelaySteps;
+  auto next = entries_.end();
+  std::tuple<bool, bool, TimePoint> next_rank;
+  for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
+    if (entry->hold_end_time || entry->round.GetState() != State::kComputing) continue;
+    const proto::RoundRequest& request = entry->round.GetRequest();
+    const std::tuple rank(request.is_background(), request.is_bulk() != is_bulk_due,
+                          entry->input_time + (entry->start_time - entry->input_time) / 2 +
+                              entry->round.GetStepDelay());
+    if (next != entries_.end() && rank >= next_rank) continue;
+    next = entry;
+    next_rank = rank;
+  }
+  return next;
+}
+
+bool RoundServer::MultiplyEarlyBlocks() {
+  const TimePoint now = loop_.GetTime();
+  for (Entry& entry : entries_) {
+    const coding::WeightShareComputation* weights = entry.round.GetWeights();
+    if (weights == nullptr || !entry.round.GetRequest().weights().has_input_blocks()) continue;
+    const uint32_t end_block = std::min(weights->CountInputBlocks(), CountCommonBlocks(entry, now));
+    if (weights->CountMultipliedBlocks() >= end_block) continue;
+    MultiplyWeights(entry, end_block);
+    predicted_weights_ = {};
+    return true;
+  }
+  return false;
+}
+
+void RoundServer::MultiplyWeights(Entry& entry, uint32_t end_block) {
+  other_computations_.clear();
+  const auto get_class = [](const Entry& other) {
+    const proto::RoundRequest& request = other.round.GetRequest();
+    return std::tuple(request.merged_lane(), request.is_bulk(), request.is_background());
+  };
+  // The lanes of one coordinator fill each other's waits only while they are out of step.
+  for (Entry& other : entries_) {
+    if (other.coordinator_id != entry.coordinator_id && other.round.GetWeights() != nullptr &&
+        get_class(other) == get_class(entry)) {
+      other_computations_.push_back(other.round.GetWeights());
+    }
+  }
+  multiplier_.RunStep(*entry.round.GetWeights(), end_block, other_computations_);
 }
 
 void RoundServer::PrefetchWeights() {
@@ -127,7 +238,7 @@ void RoundServer::PrefetchWeights() {
 }
 
 void RoundServer::SendDueReplies() {
-  TimePoint timer_time = TimePoint::max();
+  TimePoint timer_time = ReleaseHeldRounds();
   for (uint32_t id = 0; id < links_.size(); ++id)
     timer_time = std::min(timer_time, SendDueRepliesTo(id));
   // While steps run, each of them sends what is due.
@@ -155,7 +266,8 @@ TimePoint RoundServer::SendDueRepliesTo(uint32_t coordinator_id) {
     }
     const bool is_congested = transport_.GetQueuedBytes(coordinator_id) > kMaxUnsentBytes;
     DeviceRound::Reply reply = is_congested ? DeviceRound::Reply() : entry->round.TakeReply();
-    SendReply(coordinator_id, entry->round.GetRequest().round_id(), std::move(reply.payload));
+    SendReply(coordinator_id, entry->round.GetRequest().round_id(), std::move(reply.payload),
+              entry->held_time);
     link.idle_time += reply.link_time;
     if (is_congested || entry->round.GetState() == State::kDone) entries_.erase(entry);
   }
@@ -170,12 +282,14 @@ TimePoint RoundServer::SendDueRepliesTo(uint32_t coordinator_id) {
   return std::min(send_time, link.keep_alive_time);
 }
 
-// Prefers rounds that are not paced, then those of running answers, and then the oldest.
+// Prefers rounds that are not paced, then those of running answers, then those that are not
+// streamed, and then the oldest.
 RoundServer::EntryIterator RoundServer::FindNextSender(uint32_t coordinator_id) {
   auto next = entries_.end();
   const auto get_rank = [](const Entry& entry) {
     const proto::RoundRequest& request = entry.round.GetRequest();
-    return std::tuple(request.reply_microseconds() > 0, request.is_bulk(), entry.input_time);
+    return std::tuple(request.reply_microseconds() > 0, request.is_bulk(),
+                      request.weights().is_streamed(), entry.input_time);
   };
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
     if (entry->coordinator_id == coordinator_id && entry->round.HasReply() &&
@@ -186,9 +300,11 @@ RoundServer::EntryIterator RoundServer::FindNextSender(uint32_t coordinator_id) 
   return next;
 }
 
-void RoundServer::SendReply(uint32_t coordinator_id, uint64_t round_id, Bytes payload) {
+void RoundServer::SendReply(uint32_t coordinator_id, uint64_t round_id, Bytes payload,
+                            Duration held_time) {
   proto::DeviceMessage message;
   message.mutable_reply()->set_round_id(round_id);
+  message.mutable_reply()->set_held_microseconds(held_time / std::chrono::microseconds(1));
   transport_.SendFrame(coordinator_id,
                        protocol::MakeFrame(message, MakeSharedBytes(std::move(payload))));
   Link& link = links_[coordinator_id];

@@ -2,10 +2,13 @@
 
 #include <cstdint>
 #include <list>
+#include <optional>
 #include <vector>
 
 #include "base/event_loop.h"
+#include "coding/share_multiplier.h"
 #include "device/device_round.h"
+#include "device/lane_positions.h"
 
 namespace codedlm::device {
 
@@ -15,6 +18,9 @@ namespace codedlm::device {
 // coordinator's link would run out of that round's replies. Replies are paced to that link: sent at
 // once, the last rows of a fast device would queue in the switch before the first rows of a slow
 // one, and the coordinator could not start on any row until the end.
+//
+// A round of a merged lane is *held* until the other coordinators' rows for its matrix have
+// arrived, or its hold time has passed. Their rounds then share their steps.
 class RoundServer {
  public:
   // Limits for each coordinator. A round is accepted if the rounds before it are within both.
@@ -36,6 +42,9 @@ class RoundServer {
     DeviceRound round;
     TimePoint input_time;  // When its input was complete.
     TimePoint start_time;  // When the link has room for its replies.
+    uint32_t matrix_count = 0;
+    std::optional<TimePoint> hold_end_time;  // Set while it is held.
+    Duration held_time{};
   };
   using EntryIterator = std::list<Entry>::iterator;
 
@@ -47,22 +56,36 @@ class RoundServer {
 
   EntryIterator FindOrAddRound(uint32_t coordinator_id, const proto::RoundRequest& request,
                                ShareService* service);
+  void RecordPosition(uint32_t coordinator_id, const proto::RoundRequest& request,
+                      const ServiceSpec& spec);
+  void StartRound(Entry& entry, const proto::RoundRequest& last_frame);
+  uint32_t CountCommonBlocks(const Entry& entry, TimePoint now) const;
+  // Returns when the next hold ends.
+  TimePoint ReleaseHeldRounds();
   void ScheduleStep();
   void RunStep();
+  // Returns the round that the next step computes, which has all its input.
+  EntryIterator FindNextRound();
+  // Multiplies blocks of an input that is still arriving. Returns false if there are none.
+  bool MultiplyEarlyBlocks();
+  void MultiplyWeights(Entry& entry, uint32_t end_block);
   void PrefetchWeights();
   void SendDueReplies();
   // Returns when it has to be called again.
   TimePoint SendDueRepliesTo(uint32_t coordinator_id);
   EntryIterator FindNextSender(uint32_t coordinator_id);
   // An empty `payload` says "not ready".
-  void SendReply(uint32_t coordinator_id, uint64_t round_id, Bytes payload = {});
+  void SendReply(uint32_t coordinator_id, uint64_t round_id, Bytes payload = {},
+                 Duration held_time = {});
 
   EventLoop& loop_;
   Transport& transport_;
   uint32_t slot_;
-  ThreadPool* pool_;
-  std::list<Entry> entries_;    // In order of arrival.
-  std::vector<Link> links_;     // By coordinator id.
+  coding::ShareMultiplier multiplier_;
+  LanePositions positions_;
+  std::vector<coding::WeightShareComputation*> other_computations_;  // Of the current step.
+  std::list<Entry> entries_;                                         // In order of arrival.
+  std::vector<Link> links_;                                          // By coordinator id.
   int bulk_delay_steps_ = 0;    // The steps of other rounds since the last one of a bulk round.
   ByteView predicted_weights_;  // Read into the processor's caches in idle time.
   bool is_step_scheduled_ = false;

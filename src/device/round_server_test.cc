@@ -46,10 +46,10 @@ class RoundServerTest : public testing::DeviceTestFixture {
 
   uint64_t SendRequest(const proto::RoundRequest& request, uint32_t id = 0) {
     const uint32_t row_count =
-        request.input_row_count() > 0 ? request.input_row_count() : request.weights().row_count();
+        request.input_part_count() > 0 ? request.input_part_count() : request.weights().row_count();
     return coordinators_[id]->SendRound(
         kSlot, request,
-        ByteView(input_).subspan(request.first_input_row() * kColumnCount,
+        ByteView(input_).subspan(request.first_input_part() * kColumnCount,
                                  row_count * kColumnCount));
   }
 
@@ -106,12 +106,12 @@ TEST_F(RoundServerTest, SharesOfALaterRoundPrecedeDigests) {
 
 TEST_F(RoundServerTest, WaitsForAllInputRows) {
   proto::RoundRequest request = MakeRequest(3);
-  request.set_input_row_count(2);
+  request.set_input_part_count(2);
   request.set_round_id(SendRequest(request));
   scheduler_.RunFor(1s);
   EXPECT_THAT(GetRecord().replies, IsEmpty());
-  request.set_first_input_row(2);
-  request.set_input_row_count(1);
+  request.set_first_input_part(2);
+  request.set_input_part_count(1);
   SendRequest(request);
   scheduler_.RunFor(1s);
   EXPECT_EQ(
@@ -193,9 +193,64 @@ TEST_F(RoundServerTest, DropsSupersededRoundsOfTheSameLaneAndCoordinatorAfterAPa
   EXPECT_EQ(GetRecord(1).replies.size(), 1);
 }
 
+TEST_F(RoundServerTest, StreamsOneTileInEachPieceLowestTilesFirst) {
+  proto::RoundRequest request = MakeRequest(2, {.shares = 0b1101});
+  request.mutable_weights()->set_is_streamed(true);
+  SendRequest(request);
+  scheduler_.RunFor(1s);
+  std::vector<uint32_t> tiles;
+  for (const auto& decoded : GetRecord().replies.at(0).pieces)
+    tiles.push_back(decoded.piece.tiles.shares);
+  EXPECT_THAT(tiles, ElementsAre(1, 1, 4, 4, 8, 8));
+}
+
+class MergedRoundServerTest : public RoundServerTest {
+ protected:
+  // Coordinator 1 has tiles only for kMatrixIndex.
+  void SendMergedRequest(uint32_t id, uint32_t matrix_index, uint32_t lane = 1) {
+    proto::RoundRequest request =
+        MakeRequest(1, {.shares = matrix_index == kMatrixIndex ? 3U : 0U});
+    request.mutable_weights()->set_matrix_index(matrix_index);
+    request.set_merged_lane(lane);
+    request.set_hold_microseconds(8000);
+    SendRequest(request, id);
+  }
+
+  // Returns for how many milliseconds a request of coordinator 0 is held, if `step` follows it.
+  int64_t MeasureHold(const std::function<void()>& step = [] {}) {
+    const TimePoint start_time = scheduler_.GetTime() + 2ms;
+    SendMergedRequest(0, kMatrixIndex);
+    scheduler_.RunFor(3ms);
+    step();
+    scheduler_.RunFor(1s);
+    return (std::exchange(GetRecord().replies, {}).at(0).arrival_time - start_time) / 1ms;
+  }
+};
+
+TEST_F(MergedRoundServerTest, HoldsARoundUntilThePartnersRowsArrive) {
+  SendMergedRequest(1, kMatrixIndex - 1);
+  EXPECT_EQ(MeasureHold([&] { SendMergedRequest(1, kMatrixIndex); }), 3);
+  EXPECT_EQ(GetRecord(1).replies.size(), 1);
+}
+
+TEST_F(MergedRoundServerTest, HoldEndsAtItsLimitAndIsNotRepeatedForASilentPartner) {
+  SendMergedRequest(1, kMatrixIndex - 1);
+  EXPECT_EQ(MeasureHold(), 8);
+  EXPECT_EQ(MeasureHold(), 0);
+}
+
+TEST_F(MergedRoundServerTest, DoesNotWaitForAPartnerThatIsAheadOrInAnotherLane) {
+  SendMergedRequest(1, kMatrixIndex + 1);
+  EXPECT_EQ(MeasureHold(), 0);
+  SendMergedRequest(1, kMatrixIndex - 1, 2);
+  EXPECT_EQ(MeasureHold(), 0);
+  SendMergedRequest(1, kMatrixIndex - 1, 1000);
+  EXPECT_EQ(MeasureHold(), 0);
+}
+
 TEST_F(RoundServerTest, RefusesRoundsPastItsLimit) {
   proto::RoundRequest request = MakeRequest(2);
-  request.set_input_row_count(1);
+  request.set_input_part_count(1);
   EXPECT_THAT(ListReplies([&] {
                 for (size_t i = 0; i <= RoundServer::kMaxRoundCount; ++i) SendRequest(request);
               }),
@@ -204,7 +259,7 @@ TEST_F(RoundServerTest, RefusesRoundsPastItsLimit) {
 
 TEST_F(RoundServerTest, RefusesRoundsPastTheMemoryLimitOfOneCoordinator) {
   proto::RoundRequest request = MakeRequest(protocol::kMaxRoundInputRows);
-  request.set_input_row_count(1);
+  request.set_input_part_count(1);
   constexpr size_t kRoundBytes =
       protocol::kMaxRoundInputRows * (2 * kColumnCount + 4 * kernels::kPanelRows * sizeof(int32_t));
   constexpr size_t kRoundCount = RoundServer::kMaxMemoryBytes / kRoundBytes + 2;

@@ -16,6 +16,7 @@ inline constexpr uint32_t kProtocolVersion = 3;
 
 // Limits of one round. A device refuses a request past them.
 inline constexpr uint32_t kMaxRoundInputRows = 128;
+inline constexpr uint32_t kMergedLaneCount = 2;
 // The most names in one BlockList or CacheRound.
 inline constexpr size_t kMaxBlockListNames = 1024;
 

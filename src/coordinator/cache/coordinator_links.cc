@@ -30,7 +30,8 @@ FrameGating ClassifyPromptFrame(const Frame& frame) {
   const proto::CacheExchangeMessage message = ParseCacheHeader(frame);
   if (message.has_block() || message.has_block_values() || message.computed_layer().is_last())
     return FrameGating::kChecked;
-  const bool is_independent = message.has_load() || message.has_prefix_query() ||
+  const bool is_independent = message.has_load() || message.has_pass_notice() ||
+                              message.has_prefix_query() ||
                               ClassifyStandbyFrame(frame) != FrameGating::kImmediate;
   return is_independent ? FrameGating::kImmediate : FrameGating::kOrdered;
 }

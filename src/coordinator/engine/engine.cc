@@ -10,12 +10,20 @@ namespace {
 constexpr uint32_t kMaxCacheFailureCount = 3;
 constexpr size_t kMaxAnswerPassCount = 3;
 
+uint32_t CountRows(const std::vector<SessionChunk>& chunks) {
+  uint32_t row_count = 0;
+  for (const SessionChunk& chunk : chunks) row_count += chunk.row_count;
+  return row_count;
+}
+
+bool CanRide(const SessionChunk& prompt) { return !prompt.session->sequence->FindCommonSlots(); }
+
 }  // namespace
 
 Engine::AnswerPipeline::AnswerPipeline(const LaneServices& services, Engine& engine)
     : pipeline(services, engine.options_.tuning.lanes,
                [this, &engine](std::vector<SessionChunk> chunks) {
-                 engine.EndAnswerPass(start_time, std::move(chunks));
+                 engine.EndAnswerPass(*this, std::move(chunks));
                }) {}
 
 Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices,
@@ -50,9 +58,11 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices,
                   return sequences;
                 }),
       key_monitor_(loop, options_.weight_keys, options_.load_weight_keys, options_.damage),
-      weight_rounds_(options_.model, options_.code, options_.weight_keys, options_.tuning.rounds),
+      weight_rounds_(options_.model, options_.code, options_.weight_keys, options_.tuning.rounds,
+                     tasks.GetThreadCount()),
       lane_services_{options_.model, tasks, devices_, runner_, weight_rounds_, cache_},
       prompts_(lane_services_, options_.tuning.lanes, std::bind_front(&Engine::EndPass, this)),
+      merger_(loop, peers_, runner_, options_.code.GetDeviceCount(), [this] { RequestPass(); }),
       spreader_(loop, cache_, peers_, prompts_,
                 DivideRoundingUp(options_.tuning.lanes.min_lane_row_count, 2),
                 [this] { RequestPass(); }),
@@ -111,9 +121,9 @@ void Engine::HandleTick() {
   proto::CoordinatorLoad load = sessions_.GetLoad();
   slice_server_.DescribeOffer(load);
   load.set_is_demoted(is_demoted_);
-  if (const TimePoint time = PlanPasses(MakeSnapshot()).prompt_time; time != TimePoint::max())
-    load.set_prompt_age_milliseconds((loop_.GetTime() - time) / std::chrono::milliseconds(1));
   peers_.HandleTick(load);
+  if (const AnswerPipeline* answers = FindAnswerPass(&AnswerPipeline::is_merged))
+    merger_.ReportProgress(answers->pipeline.GetProgress());
   runner_.HandleTick();
   spreader_.HandleTick();
   slice_server_.HandleTick();
@@ -128,12 +138,6 @@ void Engine::HandleTick() {
   integrity_.HandleTick();
   key_monitor_.HandleTick(runner_.GetOldestRoundAge());
   if (sessions_.GetLoad().decoding_session_count() == 0) decode_pass_time_ = {};
-  // Without a quorum, StartPasses does not end a pause.
-  if (prompts_.IsPaused() && devices_.HasQuorum(devices_.GetReadySlots())) {
-    excess_pause_time_ += kTickPeriod;
-  } else if (excess_pause_time_ > Duration::zero()) {
-    excess_pause_time_ -= kTickPeriod;
-  }
   StartPasses();
 
   const auto& sessions = sessions_.GetAdmittedSessions();
@@ -158,7 +162,7 @@ void Engine::StartPasses() {
   for (AnswerPipeline& answers : answers_) answers.pipeline.DropUnusedPass();
   prompts_.DropUnusedPass();
   if (prompts_.IsIdle()) spreader_.EndPass();
-  if (!devices_.HasQuorum(devices_.GetReadySlots())) return;
+  if (!devices_.HasQuorum(devices_.GetReadySlots())) return merger_.Withdraw();
 
   const std::vector<bool> is_runnable = sessions_.PrepareSessions();
   EngineSnapshot snapshot = MakeSnapshot();
@@ -169,55 +173,82 @@ void Engine::StartPasses() {
     for (AnswerPipeline& answers : answers_) answers.pipeline.AbandonPass();
     return RequestPass();
   }
-  prompts_.SetPaused(plan.pauses_prompts);
-  slice_server_.SetPaused(plan.pauses_prompts);
-  const auto list_sessions = [&](const std::vector<size_t>& indexes) {
-    SessionTable::SessionList sessions;
-    for (const size_t index : indexes) sessions.push_back(sessions_.GetAdmittedSessions()[index]);
-    return sessions;
-  };
+  const bool has_riders = StartPromptPass(plan);
+  if (!StartAnswerPass(plan, has_riders) && FindAnswerPass(&AnswerPipeline::is_merged) == nullptr)
+    merger_.Withdraw();
+}
 
-  const auto answers = std::ranges::find_if(
-      answers_, [](const AnswerPipeline& other) { return other.pipeline.IsIdle(); });
+SessionTable::SessionList Engine::ListSessions(const std::vector<size_t>& indexes) const {
+  SessionTable::SessionList sessions;
+  for (const size_t index : indexes) sessions.push_back(sessions_.GetAdmittedSessions()[index]);
+  return sessions;
+}
+
+bool Engine::StartPromptPass(const PassPlan& plan) {
+  if (!prompts_.IsIdle() || FindAnswerPass(&AnswerPipeline::has_prompt_rows) != nullptr)
+    return false;
   std::vector<SessionChunk> chunks =
-      FillPass(list_sessions(plan.answers), snapshot.max_row_count, !cache_.IsWriteBackFull());
-  if (answers != answers_.end() && !chunks.empty()) {
-    for (const SessionChunk& chunk : chunks) chunk.session->has_had_answer_pass = true;
-    integrity_.RecordStart(chunks);
-    answers->start_time = snapshot.now;
-    answers->pipeline.StartPass(std::move(chunks), false, plan.network_wait);
-  }
-  if (plan.answer_time &&
-      std::exchange(answer_timer_time_, *plan.answer_time) != plan.answer_time) {
-    loop_.ScheduleTask(*plan.answer_time - snapshot.now,
-                       guard_.WrapCallback([this] { StartPasses(); }));
-  }
-
-  if (!prompts_.IsIdle()) return;
-  chunks = spreader_.PlanPass(list_sessions(plan.prompts), plan.prompt_row_count);
+      spreader_.PlanPass(ListSessions(plan.prompts), plan.prompt_row_count);
+  if (chunks.empty()) return false;
+  // Answers must depend neither on a peer's slice nor on the fetch rounds of a prompt.
+  if (plan.riding_row_count > 0 && chunks.front().peer_slices.empty() && CanRide(chunks.front()))
+    return true;
   integrity_.RecordStart(chunks);
-  if (!chunks.empty()) spreader_.StartPass(std::move(chunks));
+  spreader_.StartPass(std::move(chunks));
+  return false;
+}
+
+bool Engine::StartAnswerPass(const PassPlan& plan, bool has_riders) {
+  const auto is_idle = [](const AnswerPipeline& other) { return other.pipeline.IsIdle(); };
+  const auto answers = std::ranges::find_if(answers_, is_idle);
+  if (answers == answers_.end() || plan.answers.empty()) return false;
+  const bool is_alone = std::ranges::all_of(answers_, is_idle);
+  const bool can_seal = !cache_.IsWriteBackFull();
+  std::vector<SessionChunk> riders;
+  if (has_riders && is_alone) {
+    riders = FillPass(ListSessions(plan.prompts), plan.riding_row_count, can_seal);
+    std::erase_if(riders, std::not_fn(CanRide));
+  }
+  std::vector<SessionChunk> chunks = FillPass(
+      ListSessions(plan.answers), options_.tuning.max_pass_row_count - CountRows(riders), can_seal);
+  const size_t answer_count = chunks.size();
+  chunks.insert(chunks.end(), riders.begin(), riders.end());
+  if (chunks.empty()) return false;
+
+  const LaneTuning& lanes = options_.tuning.lanes;
+  PassOptions options{.network_wait = devices_.GetExcessRoundTrip()};
+  if (lanes.merges_lanes && is_alone && options.network_wait <= lanes.max_merged_network_wait &&
+      CountRows(chunks) < 2 * lanes.min_lane_row_count) {
+    options.merge = merger_.TryStartPass(CountRows(chunks));
+    if (!options.merge) return true;
+  }
+  for (size_t index = 0; index < answer_count; ++index)
+    chunks[index].session->has_had_answer_pass = true;
+  integrity_.RecordStart(chunks);
+  answers->start_time = loop_.GetTime();
+  answers->is_merged = options.merge.has_value();
+  answers->has_prompt_rows = !riders.empty();
+  answers->pipeline.StartPass(std::move(chunks), options);
+  return answers->is_merged;
+}
+
+const Engine::AnswerPipeline* Engine::FindAnswerPass(bool AnswerPipeline::*flag) const {
+  const auto answers = std::ranges::find_if(answers_, [&](const AnswerPipeline& other) {
+    return !other.pipeline.IsIdle() && other.*flag;
+  });
+  return answers == answers_.end() ? nullptr : &*answers;
 }
 
 EngineSnapshot Engine::MakeSnapshot() const {
-  EngineSnapshot snapshot{.now = loop_.GetTime(),
-                          .sessions = sessions_.MakeSnapshots(),
-                          .answer_pass_time = decode_pass_time_,
+  EngineSnapshot snapshot{.sessions = sessions_.MakeSnapshots(),
+                          .row_time = row_time_,
                           .excess_round_trip = devices_.GetExcessRoundTrip(),
-                          .excess_pause_time = excess_pause_time_,
                           .is_computing_slice = slice_server_.GetSession() != nullptr,
                           .max_row_count = options_.tuning.max_pass_row_count,
                           .min_lane_row_count = options_.tuning.lanes.min_lane_row_count};
   for (const AnswerPipeline& answers : answers_) {
     if (!answers.pipeline.IsIdle())
       snapshot.answer_pass_progress.push_back(answers.pipeline.GetProgress());
-  }
-  for (uint32_t peer = 0; peer < peers_.GetCoordinatorCount(); ++peer) {
-    const proto::CoordinatorLoad& load = peers_.GetCoordinatorLoad(peer);
-    if (!peers_.IsResponsive(peer) || !load.has_prompt_age_milliseconds()) continue;
-    snapshot.peer_prompt_time =
-        std::min(snapshot.peer_prompt_time,
-                 snapshot.now - std::chrono::milliseconds(load.prompt_age_milliseconds()));
   }
   return snapshot;
 }
@@ -230,15 +261,20 @@ bool Engine::HasRunningPass() const {
 
 uint32_t Engine::GetOfferedRowCount() const {
   const bool is_available = options_.tuning.spreads_prompts && !is_demoted_ && prompts_.IsIdle() &&
+                            FindAnswerPass(&AnswerPipeline::has_prompt_rows) == nullptr &&
                             devices_.HasQuorum(devices_.GetReadySlots()) &&
                             DescribeImpairment().empty();
   return is_available ? PlanPasses(MakeSnapshot()).offered_row_count : 0;
 }
 
-void Engine::EndAnswerPass(TimePoint start_time, std::vector<SessionChunk> chunks) {
+void Engine::EndAnswerPass(const AnswerPipeline& answers, std::vector<SessionChunk> chunks) {
+  const Duration time = loop_.GetTime() - answers.start_time;
+  if (!chunks.empty() && answers.is_merged) merger_.EndPass();
   // The pass of a few new answers does not show the others' token gap.
-  if (2 * chunks.size() >= std::max(1U, sessions_.GetLoad().decoding_session_count())) {
-    const Duration time = loop_.GetTime() - start_time;
+  const bool is_typical =
+      2 * chunks.size() >= std::max(1U, sessions_.GetLoad().decoding_session_count());
+  if (is_typical) row_time_ = time / CountRows(chunks);
+  if (is_typical && !answers.has_prompt_rows) {
     decode_pass_time_ += (time - decode_pass_time_) / (decode_pass_time_ == Duration() ? 1 : 4);
   }
   EndPass(std::move(chunks));
@@ -297,10 +333,7 @@ GeneratedToken Engine::AppendToken(Session& session, sampling::SampledToken samp
       .error = std::move(sampled.error)};
   ++counters_.generated_tokens;
   session.last_token_time = loop_.GetTime();
-  if (generated.answer_index == 0) {
-    counters_.cached_tokens += generated.cached_prompt_token_count;
-    session.first_token_time = session.last_token_time;
-  }
+  if (generated.answer_index == 0) counters_.cached_tokens += generated.cached_prompt_token_count;
   session.sequence->AppendToken(sampled.token);
   if (sampled.finish_reason) sessions_.FinishSession(session);
   return generated;

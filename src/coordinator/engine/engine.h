@@ -8,6 +8,7 @@
 
 #include "coordinator/cache/block_repairer.h"
 #include "coordinator/engine/integrity_monitor.h"
+#include "coordinator/engine/lane_merger.h"
 #include "coordinator/engine/pass_pipeline.h"
 #include "coordinator/engine/prompt_spreader.h"
 #include "coordinator/engine/session_table.h"
@@ -88,6 +89,8 @@ class Engine final : public Generator, private DeviceObserver {
 
     PassPipeline pipeline;
     TimePoint start_time;
+    bool is_merged = false;
+    bool has_prompt_rows = false;
   };
 
   void OnDeviceDisconnected(uint32_t slot) override;
@@ -99,10 +102,17 @@ class Engine final : public Generator, private DeviceObserver {
   // Calls StartPasses in a later task.
   void RequestPass();
   void StartPasses();
+  SessionTable::SessionList ListSessions(const std::vector<size_t>& indexes) const;
+  // Returns whether the prompts are left to ride in the next answer pass.
+  bool StartPromptPass(const PassPlan& plan);
+  // Returns false if it neither starts a merged pass nor waits for one.
+  bool StartAnswerPass(const PassPlan& plan, bool has_riders);
+  // Returns null if none is running.
+  const AnswerPipeline* FindAnswerPass(bool AnswerPipeline::*flag) const;
   EngineSnapshot MakeSnapshot() const;
   bool HasRunningPass() const;
   uint32_t GetOfferedRowCount() const;
-  void EndAnswerPass(TimePoint start_time, std::vector<SessionChunk> chunks);
+  void EndAnswerPass(const AnswerPipeline& answers, std::vector<SessionChunk> chunks);
   void EndPass(std::vector<SessionChunk> chunks);
   void CountChunk(Session& session, uint32_t row_count);
   GeneratedToken AppendToken(Session& session, sampling::SampledToken sampled);
@@ -125,19 +135,18 @@ class Engine final : public Generator, private DeviceObserver {
   WeightKeyMonitor key_monitor_;
   WeightRoundFactory weight_rounds_;
   LaneServices lane_services_;
-  // The passes run at the same time, so a prompt fills the waits of the answers' rounds, and a new
-  // answer need not wait for the others' pass.
+  // The passes run at the same time, so an answer that arrives need not wait for the others' pass.
   std::deque<AnswerPipeline> answers_;
   PassPipeline prompts_;
+  LaneMerger merger_;
   IntegrityMonitor integrity_{options_.model, options_.codec, *options_.damage};
   PromptSpreader spreader_;
   SliceServer slice_server_;
   SystemPromptWarmer warmer_{options_.system_prompt, options_.memory_plan, options_.codec,
                              sessions_};
   GeneratorCounters counters_;
-  TimePoint answer_timer_time_;
   Duration decode_pass_time_{};
-  Duration excess_pause_time_{};
+  Duration row_time_{};
   uint64_t progress_tick_ = 0;  // When a pass was last running, or no session was admitted.
   bool is_pass_requested_ = false;
   bool is_demoted_ = false;

@@ -200,35 +200,20 @@ TEST_F(EngineRoundsTest, PromptAndAnswerAdvanceAtTheSameTime) {
   WaitForTokens("answer", 2);
   StartJob(0, "prompt", MakePrompt(3, 400), 1);
   WaitForTokens("prompt", 1);
-  // In virtual time every pass takes about as long, whatever its rows.
-  const uint32_t pass_count = 400 / (2 * tuning_.lanes.min_lane_row_count - 1);
-  EXPECT_NEAR(answers_["answer"].size(), 2 + pass_count, 4);
+  // In virtual time a pass is short whatever its rows, so the prompt gets all that are free.
+  EXPECT_NEAR(answers_["answer"].size(), 3 + 400 / (tuning_.max_pass_row_count - 1), 2);
   ExpectReferenceAnswers();
 }
 
-TEST_F(EngineRoundsTest, FirstAnswerOfABurstYieldsToItsOtherPrompts) {
+TEST_F(EngineRoundsTest, AnswerGetsATokenInEveryPassOfABurstsPrompts) {
   tuning_.spreads_prompts = false;
+  tuning_.max_pass_row_count = 64;
   StartStation();
   network_.SetOptions({.delay = {milliseconds(15), milliseconds(15)}});
   StartJob(0, "answer", MakePrompt(1, 1), 40);
   StartJob(0, "prompt", MakePrompt(2, 600), 1);
   WaitForTokens("prompt", 1);
-  // Without yielding, the answer would get a token for each of the prompt's 10 passes.
-  EXPECT_LE(answers_["answer"].size(), 5);
-  ExpectReferenceAnswers();
-}
-
-TEST_F(EngineRoundsTest, LongAnswerDoesNotYield) {
-  tuning_.spreads_prompts = false;
-  StartStation();
-  StartJob(0, "answer", MakePrompt(1, 1), 240);
-  WaitForTokens("answer", 200);
-  network_.SetOptions({.delay = {milliseconds(15), milliseconds(15)}});
-  WaitForTokens("answer", 206);
-  StartJob(0, "first", MakePrompt(2, 250), 1);
-  StartJob(0, "second", MakePrompt(3, 260), 1);
-  WaitForTokens("second", 1);
-  EXPECT_GE(answers_["answer"].size(), 206 + 8);
+  EXPECT_GE(answers_["answer"].size(), 600 / 64);
   ExpectReferenceAnswers();
 }
 

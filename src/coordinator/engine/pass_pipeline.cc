@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "protocol/frames.h"
+
 namespace codedlm::coordinator {
 namespace {
 
@@ -35,8 +37,7 @@ PassPipeline::PassPipeline(const LaneServices& services, LaneTuning tuning, EndH
   }
 }
 
-void PassPipeline::StartPass(std::vector<SessionChunk> chunks, bool is_bulk,
-                             Duration network_wait) {
+void PassPipeline::StartPass(std::vector<SessionChunk> chunks, const PassOptions& options) {
   chunks_ = std::move(chunks);
   for (const SessionChunk& chunk : chunks_) {
     chunk.session->is_in_pass = true;
@@ -44,15 +45,22 @@ void PassPipeline::StartPass(std::vector<SessionChunk> chunks, bool is_bulk,
   }
   active_lane_count_ = 0;
   active_group_count_ = 0;
-  for (const std::vector<LaneChunk>& lane_chunks : DivideRows(network_wait)) {
-    Lane& lane = lanes_[active_lane_count_++];
-    bool has_prefill_rows = false;
-    bool has_decode_rows = false;
+  const uint32_t lane_count = ChooseLaneCount(options);
+  std::shared_ptr<MergePlan> merge;
+  if (options.merge && options.merge->owner_count > 1) {
+    merge = std::make_shared<MergePlan>(*options.merge);
+    merge->lane_count = lane_count;
+  }
+  for (const std::vector<LaneChunk>& lane_chunks : DivideRows(lane_count)) {
+    proto::RoundRequest flags;
+    flags.set_is_bulk(options.is_bulk);
+    if (merge) flags.set_merged_lane(1 + (merge->rotation + active_lane_count_) % lane_count);
     for (const auto& [session, position, row_count] : lane_chunks) {
-      has_prefill_rows |= position < session->job.prompt_token_count;
-      has_decode_rows |= position + row_count > session->job.prompt_token_count;
+      if (position < session->job.prompt_token_count) flags.set_has_prefill_rows(true);
+      if (position + row_count > session->job.prompt_token_count) flags.set_has_decode_rows(true);
     }
-    lane.Reset(is_bulk, has_prefill_rows, has_decode_rows);
+    Lane& lane = lanes_[active_lane_count_++];
+    lane.Reset(std::move(flags), merge);
     for (const LaneChunk& chunk : lane_chunks) AddGroups(lane, chunk);
   }
 }
@@ -105,16 +113,22 @@ std::vector<ByteView> PassPipeline::ListMemory() const {
   return ranges;
 }
 
-// Returns the chunks of each lane, in order and with nearly equal row counts.
-std::vector<std::vector<LaneChunk>> PassPipeline::DivideRows(Duration network_wait) const {
-  uint32_t remaining_count = CountOwnRows();
+uint32_t PassPipeline::ChooseLaneCount(const PassOptions& options) const {
+  if (const std::optional<MergePlan>& merge = options.merge) {
+    return std::clamp(merge->row_count / merge->owner_count / tuning_.min_merged_lane_row_count, 1U,
+                      std::min(tuning_.max_lane_count, protocol::kMergedLaneCount));
+  }
   // The longer a round waits for the network, the fewer rows repay a lane's reads of the shards.
   // Fewer than 3 never do.
-  const int64_t divisor = 1 + network_wait / kLaneCost;
+  const int64_t divisor = 1 + options.network_wait / kLaneCost;
   const uint32_t lane_row_count = std::min<int64_t>(
       tuning_.min_lane_row_count, std::max<int64_t>(tuning_.min_lane_row_count / divisor, 3));
-  const size_t lane_count =
-      std::clamp(remaining_count / lane_row_count, 1U, tuning_.max_lane_count);
+  return std::clamp(CountOwnRows() / lane_row_count, 1U, tuning_.max_lane_count);
+}
+
+// Returns the chunks of each lane, in order and with nearly equal row counts.
+std::vector<std::vector<LaneChunk>> PassPipeline::DivideRows(size_t lane_count) const {
+  uint32_t remaining_count = CountOwnRows();
   std::vector<std::vector<LaneChunk>> lane_chunks;
   uint32_t free_count = 0;  // In the last lane.
   for (const SessionChunk& chunk : chunks_) {
@@ -135,10 +149,6 @@ std::vector<std::vector<LaneChunk>> PassPipeline::DivideRows(Duration network_wa
   return lane_chunks;
 }
 
-void PassPipeline::SetPaused(bool is_paused) {
-  if (std::exchange(is_paused_, is_paused) && !is_paused && !IsIdle()) StartReadyWork();
-}
-
 void PassPipeline::StartReadyWork() {
   // Several groups end a step together, and the first may have failed the pass.
   if (IsIdle()) return;
@@ -147,7 +157,7 @@ void PassPipeline::StartReadyWork() {
   }
   bool is_done = true;
   for (size_t index = 0; index < active_lane_count_; ++index) {
-    if (!is_paused_) lanes_[index].StartReadyWork();
+    lanes_[index].StartReadyWork();
     is_done = is_done && lanes_[index].IsDone();
   }
   UpdatePartialRowCounts();

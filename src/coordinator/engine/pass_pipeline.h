@@ -16,6 +16,19 @@ struct LaneTuning {
   // The rows of a prompt that one task computes. More share the attention's reads of the cache,
   // and fewer start the next round sooner.
   uint32_t group_row_count = 4;
+  // Whether a pass that is too small for two lanes of its own joins those of the other owners.
+  bool merges_lanes = true;
+  // With a longer excess round trip, further lanes of its own gain more.
+  Duration max_merged_network_wait{};
+  // The mean rows of an owner in each of two merged lanes. With fewer, there is one.
+  uint32_t min_merged_lane_row_count = 2;
+};
+
+struct PassOptions {
+  // The pass yields to the others on the owner, the devices and the link.
+  bool is_bulk = false;
+  Duration network_wait{};  // Of each round. Further lanes fill it.
+  std::optional<MergePlan> merge;
 };
 
 // Gives the pending rows of `sessions`, in that order, to a pass of at most `row_count` rows.
@@ -36,17 +49,13 @@ class PassPipeline {
   PassPipeline& operator=(const PassPipeline&) = delete;
 
   bool IsIdle() const { return chunks_.empty(); }
-  // `chunks` is not empty, and has no session of another running pass. A bulk pass yields to the
-  // others on the owner, the devices and the link. Further lanes fill each round's `network_wait`.
-  void StartPass(std::vector<SessionChunk> chunks, bool is_bulk, Duration network_wait = {});
+  // `chunks` is not empty, and has no session of another running pass.
+  void StartPass(std::vector<SessionChunk> chunks, const PassOptions& options);
   // Ends the pass, if there is one, without a callback, and returns its chunks. The sequences are
   // unchanged.
   std::vector<SessionChunk> AbandonPass();
   // Abandons the pass if all its sessions have been stopped.
   void DropUnusedPass();
-  // While paused, a pass starts no round and no attention.
-  void SetPaused(bool is_paused);
-  bool IsPaused() const { return is_paused_; }
   // Starts whatever the running pass is ready for. Call it after its exchange has received a layer.
   void StartReadyWork();
   uint32_t CountOwnRows() const;
@@ -56,7 +65,8 @@ class PassPipeline {
   std::vector<ByteView> ListMemory() const;
 
  private:
-  std::vector<std::vector<LaneChunk>> DivideRows(Duration network_wait) const;
+  uint32_t ChooseLaneCount(const PassOptions& options) const;
+  std::vector<std::vector<LaneChunk>> DivideRows(size_t lane_count) const;
   void AddGroups(Lane& lane, const LaneChunk& chunk);
   SessionChunk& FindChunk(const Session& session);
   void UpdatePartialRowCounts();
@@ -66,7 +76,6 @@ class PassPipeline {
   const LaneServices& services_;
   LaneTuning tuning_;
   EndHandler on_end_;
-  bool is_paused_ = false;
   std::vector<SessionChunk> chunks_;
   std::deque<RowGroup> groups_;
   size_t active_group_count_ = 0;

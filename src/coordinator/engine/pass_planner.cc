@@ -1,64 +1,45 @@
 #include "coordinator/engine/pass_planner.h"
 
 #include <algorithm>
+#include <functional>
+
+#include "base/bytes.h"
 
 namespace codedlm::coordinator {
 namespace {
 
-// journal/one-scheduler.md has the measurements behind these values.
+// journal/merged-lanes.md has the measurements behind these values.
 
-// A longer prompt would not end before the answers stop yielding.
-constexpr uint32_t kMaxBurstPromptRowCount = 2048;
-// An answer yields only for its first tokens, and waits this long after each.
-constexpr uint32_t kMaxYieldingTokenCount = 64;
-constexpr Duration kYieldTime = std::chrono::milliseconds(1000);
-// Prompts pause from this long after that wait, and until the token gap reaches the maximum. A
-// longer gap has another cause.
-constexpr Duration kMinPausingPassTime = std::chrono::milliseconds(800);
-constexpr Duration kMaxPausingGap = std::chrono::milliseconds(3500);
-// On a slow network, prompts would pause in every answer pass. They start to pause this many excess
-// round trips later, and resume twice as many later; see journal/slow-networks.md.
-constexpr int kPausingDelayFactor = 500;
-// The min_lane_row_count of the wide models for which those times were measured.
-constexpr uint32_t kWideModelLaneRowCount = 16;
-// With faster passes, a burst ends too soon for the gain to be worth uneven gaps.
-constexpr Duration kMinYieldingPassTime = std::chrono::milliseconds(125);
+// The token gap up to which prompt rows lengthen an answer pass. A long prompt gets half of it,
+// because it slows the answers for minutes.
+constexpr Duration kRidingPassTime = std::chrono::milliseconds(1600);
+constexpr uint32_t kMaxShortPromptRowCount = 2048;
+// On a slow network, a pass without prompt rows already takes a third of this many round trips.
+constexpr int kRidingRoundTripCount = 500;
 // An owner with this many answers has no time for other owners' prompts.
-constexpr int kBusyAnswerCount = 5;
+constexpr uint32_t kBusyAnswerCount = 5;
 
 bool IsAnswer(const SessionSnapshot& session) {
   return session.answer_token_count > 0 && session.pending_row_count <= kMaxAnswerRowCount;
 }
 
-// The client of an answer that was taken over has already waited for an unknown time.
-bool IsTakenOver(const SessionSnapshot& answer) {
-  return answer.last_token_time == answer.admission_time;
+// Its client has already waited for an unknown time.
+bool IsArrival(const SessionSnapshot& answer) {
+  return answer.last_token_time == answer.admission_time && !answer.has_had_answer_pass;
 }
 
-// An answer's wait gains the prompts what its rows cost, which is less on a narrow model. The
-// passes of such a model can still be slow, because each round takes a round trip.
-Duration ScaleToRowCost(Duration wait, const EngineSnapshot& snapshot) {
-  return wait * kWideModelLaneRowCount /
-         std::max(kWideModelLaneRowCount, snapshot.min_lane_row_count);
-}
-
-Duration GetMaxPausingGap(const EngineSnapshot& snapshot) {
-  return kMaxPausingGap + 2 * kPausingDelayFactor * snapshot.excess_round_trip;
-}
-
-bool IsLate(const SessionSnapshot& answer, const EngineSnapshot& snapshot) {
-  const Duration gap = snapshot.now - answer.last_token_time;
-  const Duration delay = kPausingDelayFactor * snapshot.excess_round_trip;
-  const Duration min_gap = ScaleToRowCost(kYieldTime + delay, snapshot) + kMinPausingPassTime;
-  return (IsTakenOver(answer) || gap >= min_gap) && gap < GetMaxPausingGap(snapshot);
-}
-
-// The last request of a burst needs as many passes for its answer as the first one, so the burst
-// ends soonest if the answers wait for the prompts that arrived before they started. Later prompts
-// yield to the answers instead.
-bool DoesAnswerYield(const SessionSnapshot& answer, TimePoint prompt_time) {
-  return prompt_time == TimePoint::min() || (prompt_time < answer.first_token_time &&
-                                             answer.answer_token_count < kMaxYieldingTokenCount);
+uint32_t CountRidingRows(const EngineSnapshot& snapshot, const SessionSnapshot& prompt,
+                         uint32_t answer_count) {
+  const bool is_short =
+      prompt.answer_token_count > 0 || prompt.pending_row_count <= kMaxShortPromptRowCount;
+  const Duration pass_time =
+      kRidingPassTime / (is_short ? 1 : 2) + kRidingRoundTripCount * snapshot.excess_round_trip;
+  const int64_t row_count =
+      snapshot.row_time > Duration::zero() ? pass_time / snapshot.row_time : 0;
+  const uint32_t min_count =
+      std::min(DivideRoundingUp(snapshot.min_lane_row_count, 2U), snapshot.max_row_count / 2);
+  return std::max<int64_t>(min_count,
+                           std::min<int64_t>(row_count, snapshot.max_row_count) - answer_count);
 }
 
 }  // namespace
@@ -66,27 +47,10 @@ bool DoesAnswerYield(const SessionSnapshot& answer, TimePoint prompt_time) {
 PassPlan PlanPasses(const EngineSnapshot& snapshot) {
   const std::vector<SessionSnapshot>& sessions = snapshot.sessions;
   PassPlan plan;
-  bool has_late_answer = false;
-  TimePoint prompt_time = snapshot.peer_prompt_time;
   for (size_t index = 0; index < sessions.size(); ++index) {
-    const SessionSnapshot& session = sessions[index];
-    if (session.is_runnable) (IsAnswer(session) ? plan.answers : plan.prompts).push_back(index);
-    if (IsAnswer(session)) {
-      has_late_answer |= IsLate(session, snapshot);
-    } else if (session.answer_token_count > 0) {
-      prompt_time = TimePoint::min();  // It has lost its cache, and its client is waiting.
-    } else if (session.pending_row_count <= kMaxBurstPromptRowCount) {
-      plan.prompt_time = std::min(plan.prompt_time, session.admission_time);
-    }
+    if (sessions[index].is_runnable)
+      (IsAnswer(sessions[index]) ? plan.answers : plan.prompts).push_back(index);
   }
-  // Of answers that are out of phase, one can be late at all times. The progress clock of a paused
-  // prompt runs, so the prompts then keep half of the time.
-  plan.pauses_prompts = has_late_answer && snapshot.excess_pause_time < GetMaxPausingGap(snapshot);
-  prompt_time = std::min(prompt_time, plan.prompt_time);
-  const bool do_answers_yield = std::ranges::all_of(sessions, [&](const SessionSnapshot& session) {
-    return !IsAnswer(session) || DoesAnswerYield(session, prompt_time);
-  });
-
   std::ranges::stable_sort(plan.prompts, {}, [&](size_t index) {
     const SessionSnapshot& session = sessions[index];
     return session.answer_token_count > 0 ? std::pair<int, uint64_t>(0, session.pending_row_count)
@@ -95,38 +59,32 @@ PassPlan PlanPasses(const EngineSnapshot& snapshot) {
   // The progress clock of a decoding session runs while it waits, so those sessions take turns.
   std::ranges::stable_sort(plan.answers, {},
                            [&](size_t index) { return sessions[index].last_token_time; });
-  // Beside answers that do not yield, prompts get what fits one lane.
+
+  // Beside answers, a pass of prompts gets what fits one lane.
+  const uint32_t answer_count = std::ranges::count_if(sessions, IsAnswer);
   const uint32_t row_count =
-      do_answers_yield ? snapshot.max_row_count
-                       : std::min(snapshot.max_row_count, 2 * snapshot.min_lane_row_count - 1);
+      answer_count == 0 ? snapshot.max_row_count
+                        : std::min(snapshot.max_row_count, 2 * snapshot.min_lane_row_count - 1);
   // Another owner waits for the slice. A small pass delays it little, and prevents the next one.
   plan.prompt_row_count =
       snapshot.is_computing_slice ? std::min(row_count, snapshot.min_lane_row_count) : row_count;
-  if (do_answers_yield || std::ranges::count_if(sessions, IsAnswer) < kBusyAnswerCount)
-    plan.offered_row_count = row_count;
+  if (answer_count < kBusyAnswerCount) plan.offered_row_count = row_count;
+  if (!plan.prompts.empty() && answer_count > 0)
+    plan.riding_row_count = CountRidingRows(snapshot, sessions[plan.prompts.front()], answer_count);
 
-  if (plan.answers.empty()) return plan;
-  const bool has_new_answer = !std::ranges::all_of(
-      plan.answers, [&](size_t index) { return sessions[index].has_had_answer_pass; });
-  if (!do_answers_yield || has_late_answer) plan.network_wait = snapshot.excess_round_trip;
+  const auto count_answers = [&](const auto& is_counted) {
+    return std::ranges::count_if(plan.answers,
+                                 [&](size_t index) { return is_counted(sessions[index]); });
+  };
   // Several answers arrive together when their owner has failed, and their clients have waited
   // longest. On a slow network, one pass for all answers ends sooner than theirs beside another.
-  const auto is_arrival = [&](size_t index) {
-    return IsTakenOver(sessions[index]) && !sessions[index].has_had_answer_pass;
-  };
   plan.restarts_answer_passes = snapshot.excess_round_trip > Duration::zero() &&
                                 !snapshot.answer_pass_progress.empty() &&
-                                std::ranges::count_if(plan.answers, is_arrival) > 1;
-  const TimePoint answer_time =
-      sessions[plan.answers.front()].last_token_time + ScaleToRowCost(kYieldTime, snapshot);
-  if (do_answers_yield && snapshot.answer_pass_time >= kMinYieldingPassTime && !has_late_answer &&
-      snapshot.now < answer_time) {
-    plan.answer_time = answer_time;
-    plan.answers.clear();
-  }
+                                count_answers(IsArrival) > 1;
   // Two passes merge because one of them always ends while the other is in its second half.
-  if (!has_new_answer && std::ranges::any_of(snapshot.answer_pass_progress,
-                                             [](double progress) { return progress >= 0.5; })) {
+  if (count_answers(std::not_fn(&SessionSnapshot::has_had_answer_pass)) == 0 &&
+      std::ranges::any_of(snapshot.answer_pass_progress,
+                          [](double progress) { return progress >= 0.5; })) {
     plan.answers.clear();
   }
   return plan;

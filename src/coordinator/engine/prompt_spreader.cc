@@ -117,7 +117,8 @@ std::vector<RemoteSlice> PromptSpreader::PlanSlices(const Session& session,
 void PromptSpreader::StartPass(std::vector<SessionChunk> chunks) {
   const std::shared_ptr<Session> session = chunks.front().session;
   first_session_ = session;
-  if (chunks.front().peer_slices.empty()) return pipeline_.StartPass(std::move(chunks), true);
+  if (chunks.front().peer_slices.empty())
+    return pipeline_.StartPass(std::move(chunks), {.is_bulk = true});
 
   const uint32_t begin = session->sequence->GetComputedCount();
   std::vector<uint32_t> boundaries = {begin - session->sequence->GetOpenCount(), begin};
@@ -134,7 +135,7 @@ void PromptSpreader::StartPass(std::vector<SessionChunk> chunks) {
   ++pass_id_;
   pass_ = {session, chunks.front().peer_slices, exchange};
   chunks.front().exchange = exchange;
-  pipeline_.StartPass(std::move(chunks), true);
+  pipeline_.StartPass(std::move(chunks), {.is_bulk = true});
   // The pass verifies the tokens at its start and its end, so the requests must read them between.
   for (uint32_t index = 1; index < own_index; ++index) SendRequest(index, boundaries);
   SendOpenPositions(0);

@@ -46,7 +46,7 @@ class RowGroup {
   void Start(const LaneChunk& chunk, const uint32_t* ready_layer_count, bool ends_chunk,
              const proto::RoundRequest& request);
   // Releases what an abandoned pass holds. The lane's tasks must have been cancelled.
-  void Abandon() { attention_.ReleaseValues(); }
+  void Abandon();
 
   State GetState() const { return state_; }
   const uint32_t& GetAttendedLayerCount() const { return attended_layer_count_; }
@@ -60,6 +60,20 @@ class RowGroup {
   void ConsumeProducts(RoundResult result);
   void EndStep();
 
+  // The wavefront. While the gate-and-up round streams, its `preview` and `on_previewed` call these
+  // two, which make the first blocks of the down round's input from unchecked products.
+  void PreviewProducts(RoundResult result, size_t shard_row_count);
+  void EndPreview();
+  // Returns how many blocks of that input exist. They are right only in state kInputReady, so the
+  // round must not get its last one before.
+  uint32_t CountInputBlocks() const { return blocks_.size(); }
+  // Returns, once, whether the checked products have replaced blocks that existed.
+  bool TakeReplacement() { return std::exchange(has_replaced_blocks_, false); }
+  // Appends the parts of one block.
+  void AppendInputBlock(uint32_t block_index, Bytes& encoded_input, Bytes& values) const;
+  // Takes the place of SubmitInput once the round has all blocks.
+  void EndInputBlocks();
+
   // Starts the attention if the state is kAwaitingTurn and the turn has come.
   void TryStartAttention();
 
@@ -70,6 +84,17 @@ class RowGroup {
   std::vector<ByteView> ListMemory() const;
 
  private:
+  // One block of the input of each row.
+  struct InputBlock {
+    Bytes values;
+    Bytes encoded_values;
+
+    void AppendPart(std::span<const int8_t> part);
+  };
+
+  // Runs the gated unit on one block. Returns false if a row needs the step of its whole input.
+  bool AddGateUpBlock(RoundResult result, const coding::WeightRowOrder& order);
+  void CompleteGateUp(RoundResult result, const coding::WeightRowOrder& order);
   // Prepares what the graph's next stage needs. Runs at the end of each task.
   void PrepareStage();
   // As ListMemory, without the residual stream, which has its own checksum: only two of a layer's
@@ -94,7 +119,13 @@ class RowGroup {
   State state_ = State::kDone;
   uint32_t attended_layer_count_ = 0;
 
+  std::vector<InputBlock> blocks_;
+  bool has_replaced_blocks_ = false;
+
   // Written by tasks.
+  std::vector<InputBlock> new_blocks_;  // They follow blocks_, unless they are all blocks.
+  uint32_t previewed_block_count_ = 0;
+  bool has_preview_overflow_ = false;
   Bytes encoded_input_;
   sampling::SampledToken token_;
   uint64_t stage_checksum_ = 0;

@@ -49,7 +49,6 @@ struct Session {
   // See SessionSnapshot.
   uint64_t admission_prefill_count = 0;  // The rows of prompts that the owner had computed by then.
   TimePoint admission_time;
-  TimePoint first_token_time;
   TimePoint last_token_time;
   bool has_had_answer_pass = false;
   // Positive while another session, here or on a peer, waits for a block of this prompt.

@@ -139,7 +139,6 @@ std::vector<SessionSnapshot> SessionTable::MakeSnapshots() const {
                          .answer_token_count = session->CountAnswerTokens(),
                          .prompt_rank = session->admission_prefill_count + length,
                          .admission_time = session->admission_time,
-                         .first_token_time = session->first_token_time,
                          .last_token_time = session->last_token_time,
                          .has_had_answer_pass = session->has_had_answer_pass});
   }
@@ -243,7 +242,7 @@ void SessionTable::AdmitSession(std::shared_ptr<Session> session) {
   const InferenceJob& job = session->job;
   session->sequence = std::make_shared<CachedSequence>(cache_, job.tokens, job.cache_scope);
   session->admission_prefill_count = prefill_count_;
-  session->admission_time = session->first_token_time = session->last_token_time = loop_.GetTime();
+  session->admission_time = session->last_token_time = loop_.GetTime();
   if (HasStartedAnswer(job)) session->furthest_position = job.tokens.size() - 1;
   standby_store_.RestoreSession(job.request_id, *session->sequence);
   // These rows are computed sooner than a slow former owner delivers the block that has them.

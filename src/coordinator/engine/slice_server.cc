@@ -121,7 +121,7 @@ void SliceServer::StartSlice(uint32_t owner, const proto::SliceRequest& request)
   std::vector<SessionChunk> chunks = {
       {.session = session, .row_count = sequence.GetPendingCount(), .exchange = exchange}};
   integrity_.RecordStart(chunks);
-  pipeline_.StartPass(std::move(chunks), true);
+  pipeline_.StartPass(std::move(chunks), {.is_bulk = true});
 }
 
 bool SliceServer::HasRequestedDigest() const {

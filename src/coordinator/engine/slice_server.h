@@ -24,7 +24,6 @@ class SliceServer final : private CoordinatorObserver {
   // Sets the fields of `load` from which owners plan their slices.
   void DescribeOffer(proto::CoordinatorLoad& load) const;
   void HandleTick();
-  void SetPaused(bool is_paused) { pipeline_.SetPaused(is_paused); }
   // Returns null while there is no slice.
   const Session* GetSession() const { return slice_ ? slice_->session.get() : nullptr; }
   uint32_t GetOpenBlockCount() const;

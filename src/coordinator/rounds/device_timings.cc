@@ -1,6 +1,7 @@
 #include "coordinator/rounds/device_timings.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/backoff.h"
@@ -83,15 +84,16 @@ void DeviceTimings::RecordReply(uint32_t slot, TimePoint now) {
   }
 }
 
-void DeviceTimings::RecordCompletion(uint32_t slot, Duration latency, Duration median_latency) {
+void DeviceTimings::RecordCompletion(uint32_t slot, Duration latency, Duration median_latency,
+                                     double planned_cost) {
   Device& device = devices_[slot];
   device.timeout_count = 0;
   device.latency += (latency - device.latency) / 16;
   const double excess = std::chrono::duration<double>(latency - median_latency) /
                         std::max(median_latency, kMinSilenceLimit / 8);
-  device.relative_cost =
-      std::clamp(device.relative_cost * (1 + kCostGain * std::clamp(excess, -1.0, 1.0)),
-                 kMinRelativeCost, kMaxRelativeCost);
+  const double cost = planned_cost * (1 + std::clamp(excess, -1.0, 1.0));
+  device.relative_cost = std::clamp(std::lerp(device.relative_cost, cost, kCostGain),
+                                    kMinRelativeCost, kMaxRelativeCost);
 }
 
 void DeviceTimings::RecordRound(Duration median_latency, bool is_hedged) {

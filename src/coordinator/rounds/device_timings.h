@@ -38,7 +38,9 @@ class DeviceTimings {
   // Records any reply, keep-alives included.
   void RecordReply(uint32_t slot, TimePoint now);
   // Records that a device was in time for a whole round, and had sent its shares after `latency`.
-  void RecordCompletion(uint32_t slot, Duration latency, Duration median_latency);
+  // Its tiles were planned for `planned_cost`.
+  void RecordCompletion(uint32_t slot, Duration latency, Duration median_latency,
+                        double planned_cost);
   // Records the time from a round's last input until half of its devices had finished. It
   // excludes the wait for late ones, which could otherwise extend their own deadlines without
   // bound.

@@ -42,8 +42,8 @@ TEST(DeviceTimingsTest, MissedRoundsDemoteOnlyADeviceThatStaysSilent) {
 TEST(DeviceTimingsTest, SlowDeviceHasAHighCostButNotOneThatStalledOnce) {
   DeviceTimings timings(4);
   for (int round = 100; round > 0; --round) {
-    timings.RecordCompletion(0, 30ms, 10ms);
-    timings.RecordCompletion(1, round == 1 ? 500ms : 10ms, 10ms);
+    timings.RecordCompletion(0, 30ms, 10ms, timings.GetRelativeCost(0));
+    timings.RecordCompletion(1, round == 1 ? 500ms : 10ms, 10ms, timings.GetRelativeCost(1));
   }
   EXPECT_GT(timings.GetRelativeCost(0), 2);
   EXPECT_LT(timings.GetRelativeCost(1), 1.1);

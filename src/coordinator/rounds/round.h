@@ -32,6 +32,7 @@ struct RoundGroup {
   size_t verified_arrival_count = 0;
   coding::SlotMask verified_exclusions = 0;
   bool is_verifying = false;
+  bool is_previewing = false;  // Its tiles are decoded as they arrive, until one attempt fails.
   // Only the task uses these while the group is being verified.
   std::unique_ptr<coding::ResultCheck> check;
   coding::CheckedResult result;
@@ -63,6 +64,12 @@ struct RoundAttempt {
   coding::SlotMask timed_slots = 0;
   BySlot<Duration> latencies{};
   std::optional<Duration> median_latency;
+
+  Duration hold_limit{};          // For how long the devices may wait for other owners' rows.
+  BySlot<Duration> held_times{};  // As the devices report them.
+  Duration held_time{};           // Their median, once every group is consumed.
+  TimePoint first_reply_time;
+  TimePoint verification_time;  // When the last group had the replies that were consumed.
 };
 
 struct Round {
@@ -76,7 +83,7 @@ struct Round {
   bool IsInputIntact() const {
     if (spec.request.has_cache()) return encoded_input == input;
     return encoded_input ==
-           coding::EncodeInputRows(ViewElements<int8_t>(ByteView(input)), input.size() / row_count);
+           coding::EncodeInput(spec.input_layout, ViewElements<int8_t>(ByteView(input)));
   }
   bool IsVerifying() const { return std::ranges::any_of(groups, &RoundGroup::is_verifying); }
   // Returns whether it waits for the particular devices that it has asked.
@@ -91,10 +98,10 @@ struct Round {
   RoundState state = RoundState::kSendingInput;
   uint64_t start_tick = 0;
 
-  uint32_t input_row_count = 0;
+  uint32_t input_part_count = 0;
   Bytes input;
   Bytes encoded_input;
-  uint32_t sent_row_count = 0;
+  uint32_t sent_part_count = 0;
   size_t sent_input_bytes = 0;
 };
 

@@ -35,21 +35,25 @@ Duration RoundDispatcher::GetReplyTime(const Round& round) const {
   return Duration(round.spec.reply_bytes * 8000 / rate);
 }
 
+double RoundDispatcher::GetPlannedCost(const Round& round, uint32_t slot) const {
+  return round.spec.merge ? round.spec.merge->device_costs[slot] : timings_.GetRelativeCost(slot);
+}
+
 void RoundDispatcher::SendInput(Round& round) {
-  if (round.sent_row_count == 0) {
+  if (round.sent_part_count == 0) {
     round.attempt.first_tiles = PlanRequests(round).tiles;
     RecordRequests(round, round.attempt.first_tiles);
     round.attempt.timed_slots = round.attempt.replies.GetPendingShareSlots();
   }
-  SendRequest(round, round.attempt.first_tiles, round.sent_row_count, round.sent_input_bytes, true);
-  round.sent_row_count = round.input_row_count;
+  SendRequest(round, round.attempt.first_tiles, RequestKind::kFirst);
+  round.sent_part_count = round.input_part_count;
   round.sent_input_bytes = round.encoded_input.size();
 }
 
 std::optional<coding::SlotMask> RoundDispatcher::RequestMissingTiles(Round& round) {
   const TilePlan plan = PlanRequests(round);
   if (plan.lacks_shares) return std::nullopt;
-  SendRequest(round, plan.tiles, 0, 0, false);
+  SendRequest(round, plan.tiles, RequestKind::kHedge);
   return RecordRequests(round, plan.tiles);
 }
 
@@ -60,7 +64,7 @@ void RoundDispatcher::RequestAllShares(Round& round, coding::SlotMask slots) {
     tiles[slot].shares =
         round.spec.layout.GetAllTiles() & ~round.attempt.replies.GetRequestedTiles()[slot].shares;
   });
-  SendRequest(round, tiles, 0, 0, true);
+  SendRequest(round, tiles, RequestKind::kAllShares);
   RecordRequests(round, tiles);
 }
 
@@ -105,14 +109,12 @@ TilePlan RoundDispatcher::PlanRequests(const Round& round) const {
       demand.backlogs[slot] = kBacklogWeight * EstimateDeviceBacklog(slot) / tile_time;
     const bool is_parity = code.IsParityRole(code.GetRole(slot, spec.layout.shape.rotation));
     demand.tile_costs[slot] =
-        timings_.GetRelativeCost(slot) * (is_parity && !is_latency_bound ? spec.parity_cost : 1);
+        GetPlannedCost(round, slot) * (is_parity && !is_latency_bound ? spec.parity_cost : 1);
   });
   if (is_latency_bound) {
     demand.device_cost = std::numeric_limits<double>::infinity();
   } else if (is_first_request) {
-    demand.device_cost =
-        (kDeviceCostPerRow * round.row_count + kDeviceCostPerRoundTrip * devices_.GetRoundTrip()) /
-        tile_time;
+    demand.device_cost = EstimateDeviceCost(round) / tile_time.count();
   }
 
   const coding::SlotMask demoted_slots =
@@ -130,6 +132,15 @@ TilePlan RoundDispatcher::PlanRequests(const Round& round) const {
         spec.layout.GetAllTiles() & ~demand.requested[slot].GetTiles() & ~plan.tiles[slot].shares;
   });
   return plan;
+}
+
+double RoundDispatcher::EstimateDeviceCost(const Round& round) const {
+  // The owners of a merged round differ in their rows and round trips, and must reach one plan.
+  if (const MergePlan* merge = round.spec.merge.get())
+    return kDeviceCostPerRow.count() *
+           (1 + 1.0 * merge->row_count / merge->owner_count / merge->lane_count);
+  return (kDeviceCostPerRow * round.row_count + kDeviceCostPerRoundTrip * devices_.GetRoundTrip())
+      .count();
 }
 
 Duration RoundDispatcher::EstimateDeviceBacklog(uint32_t slot) const {
@@ -159,7 +170,7 @@ coding::SlotMask RoundDispatcher::RecordRequests(Round& round, const TileAssignm
 }
 
 void RoundDispatcher::SendRequest(const Round& round, const TileAssignment& tiles,
-                                  uint32_t first_row, size_t first_byte, bool is_paced) {
+                                  RequestKind kind) {
   coding::SlotMask slots = 0;
   coding::ForEachSlot(devices_.GetCode().GetAllSlots(), [&](uint32_t slot) {
     if (tiles[slot].GetTiles() != 0) slots |= coding::MakeSlotMask(slot);
@@ -173,16 +184,26 @@ void RoundDispatcher::SendRequest(const Round& round, const TileAssignment& tile
     request.add_digest_tiles(selection.digests);
   }
   request.set_round_id(round.attempt.id);
-  request.set_first_input_row(first_row);
-  request.set_input_row_count(round.input_row_count - first_row);
+  const bool is_first = kind == RequestKind::kFirst;
+  request.set_first_input_part(is_first ? round.sent_part_count : 0);
+  request.set_input_part_count(round.input_part_count - request.first_input_part());
+  if (is_first && round.spec.merge) {
+    request.set_hold_microseconds(CountMicroseconds(round.attempt.hold_limit));
+    // A device without tiles here may be holding another owner's round for this one.
+    slots |= devices_.SelectUncongestedSlots(devices_.GetReadySlots() &
+                                             ~timings_.GetSilentSlots(loop_.GetTime()));
+  } else {
+    request.clear_merged_lane();
+  }
   if (!request.is_background())
     request.set_keep_alive_microseconds(CountMicroseconds(timings_.GetSilenceLimit() / 2));
-  if (is_paced && tuning_.link_mbit_per_s > 0) {
+  if (kind != RequestKind::kHedge && tuning_.link_mbit_per_s > 0) {
     request.set_reply_microseconds(CountMicroseconds(GetReplyTime(round)) * kReplyOverheadFactor);
     if (round.state == RoundState::kSendingInput)
       request.set_reply_delay_microseconds(CountMicroseconds(round.attempt.reply_delay));
   }
-  const ByteView input = ByteView(round.encoded_input).subspan(first_byte);
+  const ByteView input =
+      ByteView(round.encoded_input).subspan(is_first ? round.sent_input_bytes : 0);
   // A relay saves the link half of the copies or more, but adds about one round trip.
   const Duration saved_time = GetReplyTime(round) * input.size() * coding::CountSlots(slots) / 2 /
                               std::max<uint64_t>(round.spec.reply_bytes, 1);
@@ -228,7 +249,8 @@ bool RoundDispatcher::HasTimedOut(const Round& round) const {
 }
 
 Duration RoundDispatcher::GetTimeout(const Round& round) const {
-  return round.attempt.reply_delay + timings_.GetRoundTimeout() + 2 * GetReplyTime(round);
+  return round.attempt.hold_limit + round.attempt.reply_delay + timings_.GetRoundTimeout() +
+         2 * GetReplyTime(round);
 }
 
 }  // namespace codedlm::coordinator

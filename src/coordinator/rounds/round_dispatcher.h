@@ -37,6 +37,9 @@ class RoundDispatcher {
   // Returns the time that k plain shares need on the link.
   Duration GetReplyTime(const Round& round) const;
 
+  // Returns the relative cost for which the slot's tiles are planned.
+  double GetPlannedCost(const Round& round, uint32_t slot) const;
+
   // Sends the input that has not been sent in this attempt. The first call chooses the devices;
   // there are none if too few are responsive.
   void SendInput(Round& round);
@@ -56,13 +59,15 @@ class RoundDispatcher {
 
  private:
   TilePlan PlanRequests(const Round& round) const;
+  // Returns what one more device costs the first request of `round`, in seconds.
+  double EstimateDeviceCost(const Round& round) const;
   // Returns how long the slot needs for the tiles that it owes to foreground rounds.
   Duration EstimateDeviceBacklog(uint32_t slot) const;
   Duration GetTimeout(const Round& round) const;
   coding::SlotMask RecordRequests(Round& round, const TileAssignment& tiles);
-  // Sends the input from `first_row` and `first_byte` on.
-  void SendRequest(const Round& round, const TileAssignment& tiles, uint32_t first_row,
-                   size_t first_byte, bool is_paced);
+  // The first request sends the input that is new, and the others all of it.
+  enum class RequestKind { kFirst, kHedge, kAllShares };
+  void SendRequest(const Round& round, const TileAssignment& tiles, RequestKind kind);
 
   EventLoop& loop_;
   DevicePool& devices_;

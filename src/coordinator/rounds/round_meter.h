@@ -16,6 +16,8 @@ class RoundMeter {
   void UpdateTotals();
   // Call before `round` is removed.
   void RecordAcceptance(const Round& round);
+  // Call when every group of a weight round has been consumed.
+  void RecordPhases(const Round& round);
   const RoundTotals& GetTotals() const { return totals_; }
 
  private:
@@ -23,6 +25,7 @@ class RoundMeter {
   const RoundsById& active_rounds_;
   RoundTotals totals_;
   TimePoint update_time_;
+  std::map<uint32_t, TimePoint> result_times_;  // By lane, of its last weight round.
 };
 
 }  // namespace codedlm::coordinator

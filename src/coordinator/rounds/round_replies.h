@@ -29,8 +29,8 @@ class RoundReplies {
     return requested_tiles_[slot].CountTiles() - groups_[0].received_tiles[slot].CountTiles();
   }
 
-  // Stores the pieces of an untrusted reply. Returns false, and stores none, if their groups do not
-  // ascend, or if one was not requested, repeats a tile or has an impossible size.
+  // Stores the pieces of an untrusted reply. Returns false, and stores none, if one was not
+  // requested, repeats a tile or has an impossible size.
   bool AddReply(uint32_t slot, const SharedBytes& payload);
   // Forgets the slot's requests and pieces.
   void RemoveSlot(uint32_t slot);
@@ -39,6 +39,9 @@ class RoundReplies {
   // and `reply_count` shares and digests together.
   bool HasReplies(size_t group_index, uint32_t share_count, uint32_t reply_count,
                   coding::SlotMask excluded_slots) const;
+  // Returns the first tile from `first_tile` on that has fewer than `share_count` such shares.
+  uint32_t FindIncompleteTile(size_t group_index, uint32_t first_tile, uint32_t share_count,
+                              coding::SlotMask excluded_slots) const;
   const std::vector<coding::SharePiece>& GetPieces(size_t group_index) const {
     return groups_[group_index].pieces;
   }
@@ -51,7 +54,11 @@ class RoundReplies {
     coding::TileLayout layout;
     std::vector<coding::SharePiece> pieces;
     TileAssignment received_tiles{};
+    // By tile: the slots that have sent its share, and those that have sent any form of it.
+    std::array<coding::SlotMask, coding::kMaxTileCount> share_slots{};
+    std::array<coding::SlotMask, coding::kMaxTileCount> reply_slots{};
     size_t arrival_count = 0;
+    coding::TileSelection new_tiles;  // Scratch of AddReply.
   };
 
   void UpdatePendingSlots(uint32_t slot);

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "coordinator/rounds/tick.h"
+#include "protocol/frames.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -13,6 +14,11 @@ constexpr uint64_t kAttemptTimeoutTicks = ConvertToTicks(std::chrono::seconds(10
 constexpr uint64_t kRetryDelayTicks = ConvertToTicks(std::chrono::milliseconds(200));
 // Replies start this long before the link is free, which covers the request's transfer.
 constexpr Duration kSwitchQueueTime = std::chrono::milliseconds(2);
+
+// The devices may hold a merged lane for this fraction of the time in the long run, and for this
+// long at once. A slower owner is left behind. See journal/merged-lanes.md.
+constexpr double kHoldFraction = 0.25;
+constexpr Duration kMaxHoldTime = std::chrono::milliseconds(10);
 
 // The window in which late replies are still checked.
 constexpr size_t kMaxAcceptedRoundCount = 32;
@@ -40,8 +46,9 @@ RoundRunner::RoundRunner(EventLoop& loop, TaskRunner& tasks, DevicePool& devices
       tuning_(tuning),
       timings_(devices.GetCode().GetDeviceCount()),
       dispatcher_(loop, devices, timings_, active_rounds_, tuning),
-      verifier_(tasks, devices, accuser, model_digest,
-                std::bind_front(&RoundRunner::HandleVerdict, this)) {
+      verifier_(loop, tasks, devices, accuser, model_digest,
+                std::bind_front(&RoundRunner::HandleVerdict, this)),
+      hold_budgets_(protocol::kMergedLaneCount, HoldBudget(kHoldFraction)) {
   devices_.AddObserver(*this);
 }
 
@@ -63,6 +70,7 @@ uint64_t RoundRunner::StartRound(RoundSpec spec) {
   for (const uint32_t count : spec.group_row_counts) {
     groups.push_back({{std::exchange(first_row, first_row + count), count}, spec.layout});
     groups.back().layout.shape.vector_count = spec.layout.shape.vector_count / row_count * count;
+    groups.back().is_previewing = spec.request.weights().is_streamed();
   }
   RoundAttempt attempt = MakeAttempt(groups);
   active_rounds_[last_round_id_] = std::make_shared<Round>(
@@ -76,21 +84,56 @@ RoundAttempt RoundRunner::MakeAttempt(const std::vector<RoundGroup>& groups) {
   return {.replies = RoundReplies(layouts), .id = ++last_round_id_};
 }
 
-void RoundRunner::AddInput(uint64_t round_id, uint32_t row_count, ByteView encoded_input,
+void RoundRunner::StartAttempt(const RoundPointer& round) {
+  active_rounds_.erase(round->attempt.id);
+  round->attempt = MakeAttempt(round->groups);
+  active_rounds_[round->attempt.id] = round;
+  round->sent_part_count = round->sent_input_bytes = 0;
+}
+
+void RoundRunner::AddInput(uint64_t round_id, uint32_t part_count, ByteView encoded_input,
                            ByteView values) {
   Round& round = *active_rounds_.at(round_id);
-  round.input.reserve(values.size() / row_count * round.row_count);
-  round.encoded_input.reserve(round.input.capacity());
-  AppendBytes(round.input, values);
+  const coding::InputLayout& layout = round.spec.input_layout;
+  if (round.spec.request.has_cache()) {
+    AppendBytes(round.input, values);
+  } else {
+    round.input.resize(size_t{layout.row_count} * layout.column_count);
+    for (uint32_t index = 0; index < part_count; ++index) {
+      const std::span part = layout.GetPart(std::span(round.input), round.input_part_count + index);
+      std::ranges::copy(values.first(part.size()), part.begin());
+      values = values.subspan(part.size());
+    }
+  }
+  round.encoded_input.reserve(round.input.size());
   AppendBytes(round.encoded_input, encoded_input);
-  round.input_row_count += row_count;
-  if (round.input_row_count == round.row_count) {
+  round.input_part_count += part_count;
+  if (round.input_part_count == layout.GetPartCount()) {
     round.start_tick = devices_.GetTick();
     StartCollecting(round);
     if (on_idle_link_) on_idle_link_(round.spec.reply_bytes / 4);
-  } else if (round.encoded_input.size() - round.sent_input_bytes >= tuning_.min_input_frame_bytes) {
+  } else if (ShouldSendInput(round)) {
     SendInput(round);
   }
+}
+
+uint64_t RoundRunner::RestartInput(uint64_t round_id) {
+  const RoundPointer round = active_rounds_.at(round_id);
+  CODEDLM_CHECK(round->state == RoundState::kSendingInput);
+  round->input_part_count = 0;
+  round->encoded_input.clear();
+  StartAttempt(round);
+  return round->attempt.id;
+}
+
+bool RoundRunner::ShouldSendInput(const Round& round) const {
+  if (round.encoded_input.size() - round.sent_input_bytes >= tuning_.min_input_frame_bytes)
+    return true;
+  // Blocks go in ever shorter frames, so that the devices have little left to do after the last.
+  const coding::InputLayout& layout = round.spec.input_layout;
+  return layout.block_count > 1 &&
+         round.input_part_count - round.sent_part_count >=
+             std::max(layout.GetPartCount() - round.input_part_count, 2 * layout.row_count);
 }
 
 void RoundRunner::SendInput(Round& round) {
@@ -140,6 +183,10 @@ void RoundRunner::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mes
   if (const auto active = active_rounds_.find(round_id); active != active_rounds_.end()) {
     Round& round = *active->second;
     if (!AddReply(round, slot, payload)) return;
+    if (round.attempt.first_reply_time == TimePoint()) round.attempt.first_reply_time = now;
+    Duration& held_time = round.attempt.held_times[slot];
+    held_time = std::max<Duration>(held_time,
+                                   std::chrono::microseconds(message.reply().held_microseconds()));
     RecordLatency(round.attempt, slot, now, devices_.GetLiarLimit());
     verifier_.StartVerifications(active->second);
     if (round.state == RoundState::kAskingAll) ScheduleReview();
@@ -160,7 +207,8 @@ Duration RoundRunner::EstimateBacklog(const Round& round) const {
   for (const auto& [id, other] : active_rounds_) {
     const proto::RoundRequest& request = other->spec.request;
     if (!other->IsCollecting() || other->attempt.median_latency || request.is_background() ||
-        request.is_bulk() > round.spec.request.is_bulk()) {
+        std::pair(request.is_bulk(), request.weights().is_streamed()) >
+            std::pair(round.spec.request.is_bulk(), round.spec.request.weights().is_streamed())) {
       continue;
     }
     const uint64_t byte_count = std::max<uint64_t>(other->spec.reply_bytes, 1);
@@ -175,7 +223,11 @@ Duration RoundRunner::EstimateBacklog(const Round& round) const {
 void RoundRunner::StartCollecting(Round& round) {
   RoundAttempt& attempt = round.attempt;
   attempt.reply_delay = std::max(Duration::zero(), EstimateBacklog(round) - kSwitchQueueTime);
-  const bool is_planned = round.sent_row_count > 0;
+  if (round.spec.merge) {
+    attempt.hold_limit = hold_budgets_[round.spec.request.merged_lane() - 1].GetBalance(
+        loop_.GetTime(), kMaxHoldTime);
+  }
+  const bool is_planned = round.sent_part_count > 0;
   SendInput(round);
   meter_.UpdateTotals();
   round.state = RoundState::kCollecting;
@@ -306,31 +358,41 @@ void RoundRunner::EndExhaustedAttempt(const RoundPointer& round) {
     }
     AskAllDevices(*round);
   }
-  const coding::SlotMask complete_slots = attempt.replies.GetRequestedSlots() &
-                                          ~attempt.replies.GetPendingSlots() &
-                                          ~attempt.failed_slots & ~devices_.GetExcludedSlots();
-  const coding::SlotMask unanswered_slots =
-      eligible_slots & ~complete_slots & ~attempt.failed_slots;
+  if (round->spec.request.has_cache()) return FailExhaustedCacheRound(round, is_timed_out);
+  if (is_timed_out ||
+      ((eligible_slots & ~FindCompleteSlots(attempt) & ~attempt.failed_slots) == 0 &&
+       age >= kRetryDelayTicks && devices_.HasQuorum(devices_.GetReadySlots()))) {
+    RepeatWeightRound(round);
+  }
+}
 
-  if (round->spec.request.has_weights()) {
-    if (!is_timed_out && (unanswered_slots != 0 || age < kRetryDelayTicks ||
-                          !devices_.HasQuorum(devices_.GetReadySlots()))) {
-      return;
-    }
-    if (!round->IsInputIntact()) return FailRound(round, 0);
-    verifier_.RenewDecoders();
-    active_rounds_.erase(attempt.id);
-    attempt = MakeAttempt(round->groups);
-    active_rounds_[attempt.id] = round;
-    round->sent_row_count = round->sent_input_bytes = 0;
-    for (RoundGroup& group : round->groups) {
-      group.verified_arrival_count = 0;
-      group.result = {.values = std::move(group.result.values)};
-    }
-    StartCollecting(*round);
-  } else if (is_timed_out || unanswered_slots == 0 ||
-             (attempt.has_rejection && age >= kRetryDelayTicks && !round->spec.verify_sources()) ||
-             coding::CountSlots(complete_slots | unanswered_slots) < devices_.GetQuorumSize()) {
+coding::SlotMask RoundRunner::FindCompleteSlots(const RoundAttempt& attempt) const {
+  return attempt.replies.GetRequestedSlots() & ~attempt.replies.GetPendingSlots() &
+         ~attempt.failed_slots & ~devices_.GetExcludedSlots();
+}
+
+void RoundRunner::RepeatWeightRound(const RoundPointer& round) {
+  if (!round->IsInputIntact()) return FailRound(round, 0);
+  verifier_.RenewDecoders();
+  StartAttempt(round);
+  for (RoundGroup& group : round->groups) {
+    group.verified_arrival_count = 0;
+    group.is_previewing = false;
+    if (group.result.previewed_tile_count > 0) group.result.values.clear();
+    group.result = {.values = std::move(group.result.values)};
+  }
+  StartCollecting(*round);
+}
+
+void RoundRunner::FailExhaustedCacheRound(const RoundPointer& round, bool is_timed_out) {
+  const RoundAttempt& attempt = round->attempt;
+  const uint64_t age = devices_.GetTick() - attempt.start_tick;
+  const coding::SlotMask complete_slots = FindCompleteSlots(attempt);
+  const coding::SlotMask unanswered_slots =
+      dispatcher_.GetEligibleSlots(*round) & ~complete_slots & ~attempt.failed_slots;
+  if (is_timed_out || unanswered_slots == 0 ||
+      (attempt.has_rejection && age >= kRetryDelayTicks && !round->spec.verify_sources()) ||
+      coding::CountSlots(complete_slots | unanswered_slots) < devices_.GetQuorumSize()) {
     coding::SlotMask failed_slots = attempt.failed_slots;
     // Live traffic may legitimately starve a background round.
     if (is_timed_out && !round->spec.request.is_background()) failed_slots |= unanswered_slots;
@@ -350,15 +412,19 @@ void RoundRunner::FailRound(const RoundPointer& round, coding::SlotMask failed_s
   round->spec.on_failed(failed_slots);
 }
 
+void RoundRunner::HandleFaultyReplies(Round& round, const coding::ShareVerdict& verdict) {
+  round.attempt.failed_slots |= verdict.malformed_slots;
+  coding::ForEachSlot(verdict.malformed_slots | verdict.wrong_digest_slots,
+                      [&](uint32_t slot) { devices_.SuspendDevice(slot); });
+  if (verdict.wrong_digest_slots != 0)
+    dispatcher_.RequestAllShares(round, verdict.wrong_digest_slots);
+}
+
 void RoundRunner::HandleVerdict(const RoundPointer& round, size_t group_index,
                                 const coding::ShareVerdict& verdict) {
   if (verdict.has_changed) return FailRound(round, 0);
   RoundAttempt& attempt = round->attempt;
-  attempt.failed_slots |= verdict.malformed_slots;
-  coding::ForEachSlot(verdict.malformed_slots | verdict.wrong_digest_slots,
-                      [&](uint32_t slot) { devices_.SuspendDevice(slot); });
-  if (verdict.wrong_digest_slots != 0)
-    dispatcher_.RequestAllShares(*round, verdict.wrong_digest_slots);
+  HandleFaultyReplies(*round, verdict);
   if (round->state == RoundState::kAccepted) return verifier_.StartVerifications(round);
 
   RoundGroup& group = round->groups[group_index];
@@ -374,6 +440,7 @@ void RoundRunner::HandleVerdict(const RoundPointer& round, size_t group_index,
   if (round->state == RoundState::kAskingAll) ScheduleReview();
   // The first verification may have seen a wrong reply, which only a second one rejects.
   if (is_newly_consumed && !verdict.is_accepted) group.verified_arrival_count = 0;
+  if (is_newly_consumed) RecordResults(*round);
 
   const bool is_accepted = std::ranges::all_of(round->groups, &RoundGroup::is_accepted);
   if (is_accepted) AcceptRound(round);
@@ -382,13 +449,36 @@ void RoundRunner::HandleVerdict(const RoundPointer& round, size_t group_index,
   if (is_newly_consumed && round->spec.on_consumed) round->spec.on_consumed(group_index);
 }
 
+// Does nothing until every group has been consumed.
+void RoundRunner::RecordResults(Round& round) {
+  if (!std::ranges::all_of(round.groups, &RoundGroup::is_consumed)) return;
+  RoundAttempt& attempt = round.attempt;
+  if (round.spec.merge && attempt.timed_slots != 0) {
+    BySlot<Duration> times;
+    auto end = times.begin();
+    coding::ForEachSlot(attempt.timed_slots,
+                        [&](uint32_t slot) { *end++ = attempt.held_times[slot]; });
+    const auto median = times.begin() + (end - times.begin()) / 2;
+    std::nth_element(times.begin(), median, end);
+    attempt.held_time =
+        std::min({*median, attempt.hold_limit, attempt.verification_time - attempt.input_time});
+    hold_budgets_[round.spec.request.merged_lane() - 1].RecordWait(loop_.GetTime(),
+                                                                   attempt.held_time);
+  }
+  if (round.spec.request.has_weights()) meter_.RecordPhases(round);
+}
+
 void RoundRunner::AcceptRound(const RoundPointer& round) {
   const RoundAttempt& attempt = round->attempt;
   if (attempt.median_latency && !round->spec.request.is_background()) {
-    timings_.RecordRound(*attempt.median_latency, round->state != RoundState::kCollecting);
+    const Duration held_time = std::min(attempt.held_time, *attempt.median_latency);
+    const Duration median_latency = *attempt.median_latency - held_time;
+    timings_.RecordRound(median_latency, round->state != RoundState::kCollecting);
     coding::ForEachSlot(attempt.timed_slots & ~attempt.late_slots, [&](uint32_t slot) {
       if (!coding::HasSlot(attempt.replies.GetPendingSlots(), slot)) {
-        timings_.RecordCompletion(slot, attempt.latencies[slot], *attempt.median_latency);
+        timings_.RecordCompletion(slot,
+                                  std::max(attempt.latencies[slot] - held_time, Duration::zero()),
+                                  median_latency, dispatcher_.GetPlannedCost(*round, slot));
       } else if (timings_.GetLastReplyTime(slot) < attempt.input_time) {
         timings_.RecordMissedRound(slot, loop_.GetTime());  // A spare share may hide its stall.
       }

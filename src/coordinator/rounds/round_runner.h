@@ -9,6 +9,7 @@
 #include "base/event_loop.h"
 #include "base/task_runner.h"
 #include "coordinator/rounds/accuser.h"
+#include "coordinator/rounds/hold_budget.h"
 #include "coordinator/rounds/round_dispatcher.h"
 #include "coordinator/rounds/round_meter.h"
 #include "coordinator/rounds/round_verifier.h"
@@ -35,8 +36,11 @@ class RoundRunner final : private DeviceObserver {
   uint32_t AddLane() { return ++last_lane_; }
   // Returns the id for AddInput.
   uint64_t StartRound(RoundSpec spec);
-  // Adds the round's next input rows: what the devices receive, and the `values` that it encodes.
-  void AddInput(uint64_t round_id, uint32_t row_count, ByteView encoded_input, ByteView values);
+  // Adds the next parts of the round's input: what the devices receive, and the `values` that it
+  // encodes, part after part.
+  void AddInput(uint64_t round_id, uint32_t part_count, ByteView encoded_input, ByteView values);
+  // Discards an incomplete input. Returns the id for adding it again from the start.
+  uint64_t RestartInput(uint64_t round_id);
   // Ends the lane's rounds and tasks without a callback.
   void CancelLane(uint32_t lane);
   // Call before destroying anything that a round's callbacks use. No round ends afterwards.
@@ -50,6 +54,7 @@ class RoundRunner final : private DeviceObserver {
   // Returns the age in ticks of the oldest foreground round, or 0.
   uint64_t GetOldestRoundAge() const;
   Duration GetDeviceLatency(uint32_t slot) const { return timings_.GetLatency(slot); }
+  double GetDeviceCost(uint32_t slot) const { return timings_.GetRelativeCost(slot); }
   const RoundCounters& GetCounters() const { return counters_; }
   const RoundTotals& GetTotals() const { return meter_.GetTotals(); }  // As of the last tick.
   uint64_t GetWrongShareCount() const { return verifier_.GetWrongShareCount(); }
@@ -63,6 +68,8 @@ class RoundRunner final : private DeviceObserver {
   void OnAvailabilityChanged() override { ScheduleReview(); }
 
   RoundAttempt MakeAttempt(const std::vector<RoundGroup>& groups);
+  void StartAttempt(const RoundPointer& round);
+  bool ShouldSendInput(const Round& round) const;
   void SendInput(Round& round);
   Duration EstimateBacklog(const Round& round) const;
   void StartCollecting(Round& round);
@@ -76,10 +83,15 @@ class RoundRunner final : private DeviceObserver {
   void AskAllDevices(Round& round);
   bool CanReplacePendingDevices(const Round& round) const;
   void EndExhaustedAttempt(const RoundPointer& round);
+  coding::SlotMask FindCompleteSlots(const RoundAttempt& attempt) const;
+  void RepeatWeightRound(const RoundPointer& round);
+  void FailExhaustedCacheRound(const RoundPointer& round, bool is_timed_out);
   void FailRound(const RoundPointer& round, coding::SlotMask failed_slots);
 
+  void HandleFaultyReplies(Round& round, const coding::ShareVerdict& verdict);
   void HandleVerdict(const RoundPointer& round, size_t group_index,
                      const coding::ShareVerdict& verdict);
+  void RecordResults(Round& round);
   void AcceptRound(const RoundPointer& round);
   void TrimAcceptedRounds();
 
@@ -92,6 +104,7 @@ class RoundRunner final : private DeviceObserver {
   RoundMeter meter_{loop_, active_rounds_};
   RoundDispatcher dispatcher_;
   RoundVerifier verifier_;
+  std::vector<HoldBudget> hold_budgets_;  // By merged lane.
   std::function<void(size_t)> on_idle_link_;
   std::deque<RoundPointer> accepted_rounds_;  // Those that still expect replies, oldest first.
   uint32_t last_lane_ = RoundVerifier::kLateCheckLane;

@@ -159,7 +159,7 @@ class RoundRunnerTest : public ::testing::Test {
   void AnswerRequests(coding::SlotMask slots, uint32_t end_row = kRowCount, int64_t error = 0) {
     for (const auto& [slot, requests] : std::map(transport_.requests)) {
       for (size_t index = 0; index < requests.size() && coding::HasSlot(slots, slot); ++index) {
-        if (requests[index].first_input_row() + requests[index].input_row_count() < kRowCount)
+        if (requests[index].first_input_part() + requests[index].input_part_count() < kRowCount)
           continue;
         for (uint32_t& row = answered_counts_[{slot, index}]; row < end_row; ++row) {
           SendPiece(slot, requests[index], row, error);
@@ -190,7 +190,7 @@ class RoundRunnerTest : public ::testing::Test {
 
   SplitMix64 random_{1};
   const coding::Code code_;
-  const model::GeneratedModel generated_model_{*model::GetPresetConfig("tiny")};
+  const model::GeneratedModel generated_model_{*model::GetPresetConfig("tiny", 4, 1)};
   const model::Model& model_ = generated_model_.GetModel();
   const coding::RoundShape shape_ =
       coding::GetWeightRoundShape(code_, model_.GetConfig(), kMatrixIndex, 1);
@@ -274,7 +274,7 @@ TEST_F(RoundRunnerTest, SendsInputRowsAsTheyComeAndHasNoDeadlineMeanwhile) {
   for (uint32_t row = 1; row < kRowCount; ++row) AddInput(row);
   const std::vector<proto::RoundRequest>& requests = transport_.requests[GetFirstSlot()];
   ASSERT_EQ(requests.size(), kRowCount);
-  for (uint32_t row = 0; row < kRowCount; ++row) EXPECT_EQ(requests[row].first_input_row(), row);
+  for (uint32_t row = 0; row < kRowCount; ++row) EXPECT_EQ(requests[row].first_input_part(), row);
   EXPECT_EQ(runner_.GetCounters().hedged_rounds, 0);
 }
 

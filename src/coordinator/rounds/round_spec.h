@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -9,6 +10,8 @@
 #include "base/event_loop.h"
 #include "base/memory_damage.h"
 #include "coding/evidence.h"
+#include "coding/input_layout.h"
+#include "model/model_config.h"
 #include "protocol/device.pb.h"
 
 namespace codedlm::coordinator {
@@ -17,6 +20,17 @@ namespace codedlm::coordinator {
 struct RoundResult {
   std::span<const int32_t> values;
   size_t stride = 0;
+  bool equals_preview = false;  // RoundSpec::preview has received all these values.
+};
+
+// What the owners that start a pass together agree on, so that they ask the devices for the same
+// tiles.
+struct MergePlan {
+  uint32_t owner_count = 0;
+  uint32_t row_count = 0;  // Of all owners.
+  uint32_t lane_count = 1;
+  uint32_t rotation = 0;  // This owner's first rows are in this lane, modulo lane_count.
+  std::array<double, coding::kMaxDeviceCount> device_costs{};
 };
 
 // What to compute in one round. Its input rows form *groups*, each of which is decoded by itself.
@@ -30,6 +44,9 @@ struct RoundSpec {
   // Of all rows together. A cache round is one group of one row.
   coding::TileLayout layout;
   std::vector<uint32_t> group_row_counts;
+  coding::InputLayout input_layout{.row_count = 1};  // A cache round's input is one part of bytes.
+  model::MatrixKind matrix_kind{};                   // Of a weight round.
+  std::shared_ptr<const MergePlan> merge;            // Set if the request has a merged_lane.
   // The devices that store the round's data.
   coding::SlotMask candidate_slots = ~coding::SlotMask{0};
   // Optional. Counts the shares that change in memory, and outlives the runner.
@@ -41,15 +58,20 @@ struct RoundSpec {
   Duration share_time{};
   double parity_cost = 1;
 
-  // These two run on any thread, concurrently for different groups. A check may be made and used
+  // These three run on any thread, concurrently for different groups. A check may be made and used
   // after the round has ended.
   std::function<std::unique_ptr<coding::ResultCheck>(ByteView group_input)> make_check;
   std::function<void(size_t group_index, RoundResult result)> consume;
+  // For a streamed request. Precedes `consume`, with UNCHECKED values of which only the first
+  // `shard_row_count` of each segment are set. That count rises from call to call.
+  std::function<void(size_t group_index, RoundResult result, size_t shard_row_count)> preview;
 
   // The rest runs on the loop. These two serve evidence, also after the round has ended. The second
   // returns whether the memory behind the check and the description is intact.
   std::function<coding::RoundDescription()> describe_round;
   std::function<bool()> verify_sources = [] { return true; };
+  // Follows each call of `preview`, unless that was the last. It must not end the round.
+  std::function<void(size_t group_index)> on_previewed;
   // Optional. Follows each call of `consume`, and for the last group `on_accepted` may precede it.
   std::function<void(size_t group_index)> on_consumed;
   std::function<void()> on_accepted;

@@ -1,5 +1,7 @@
 #include "coordinator/rounds/round_verifier.h"
 
+#include <iterator>
+
 namespace codedlm::coordinator {
 namespace {
 
@@ -18,6 +20,22 @@ void ReportDamagedShares(Round& round, coding::SlotMask slots) {
 
 }  // namespace
 
+struct RoundVerifier::Verification {
+  std::shared_ptr<Round> round;
+  size_t group_index = 0;
+  uint64_t epoch = 0;
+  coding::SlotMask excluded_slots = 0;
+  uint32_t end_tile = 0;
+  bool collects = false;
+  // Those of the previewed tiles come first.
+  std::vector<coding::SharePiece> pieces;
+  size_t preview_piece_count = 0;
+  BySlot<uint32_t> generations{};  // Of the devices that sent the pieces.
+
+  bool has_preview = false;
+  coding::ShareVerdict verdict;
+};
+
 void RoundVerifier::StartVerifications(const std::shared_ptr<Round>& round) {
   const RoundReplies& replies = round->attempt.replies;
   const coding::SlotMask excluded_slots = devices_.GetExcludedSlots();
@@ -29,64 +47,98 @@ void RoundVerifier::StartVerifications(const std::shared_ptr<Round>& round) {
       continue;
     const bool has_changed = replies.GetArrivalCount(index) != group.verified_arrival_count ||
                              (!group.is_accepted && excluded_slots != group.verified_exclusions);
-    if (has_changed &&
-        replies.HasReplies(index, share_count, group.is_consumed ? devices_.GetQuorumSize() : 0,
-                           excluded_slots)) {
-      StartVerification(round, index);
-    }
+    if (!has_changed) continue;
+    const bool collects = replies.HasReplies(
+        index, share_count, group.is_consumed ? devices_.GetQuorumSize() : 0, excluded_slots);
+    const uint32_t first_tile = group.result.previewed_tile_count;
+    const uint32_t end_tile =
+        group.is_previewing
+            ? replies.FindIncompleteTile(index, first_tile, share_count, excluded_slots)
+            : first_tile;
+    if (collects || end_tile > first_tile)
+      StartVerification(round, index, end_tile > first_tile ? end_tile : 0, collects);
   }
 }
 
-void RoundVerifier::StartVerification(const std::shared_ptr<Round>& round, size_t group_index) {
+void RoundVerifier::StartVerification(const std::shared_ptr<Round>& round, size_t group_index,
+                                      uint32_t end_tile, bool collects) {
   RoundGroup& group = round->groups[group_index];
   group.is_verifying = true;
-  group.verified_arrival_count = round->attempt.replies.GetArrivalCount(group_index);
-  group.verified_exclusions = devices_.GetExcludedSlots();
-
-  struct Verification {
-    std::shared_ptr<Round> round;
-    size_t group_index;
-    uint64_t epoch;
-    std::vector<coding::SharePiece> pieces;
-    BySlot<uint32_t> generations;  // Of the devices that sent the pieces.
-    coding::ShareVerdict verdict;
-  };
   const auto verification = std::make_shared<Verification>(
-      Verification{round, group_index, collector_epoch_,
-                   round->attempt.replies.GetPieces(group_index), round->attempt.generations});
-  const auto verify_group = [this, verification](size_t thread_index) {
-    auto& [own_round, index, epoch, pieces, generations, verdict] = *verification;
-    RoundGroup& own_group = own_round->groups[index];
-    if (!own_group.check)
-      own_group.check = own_round->spec.make_check(own_round->GetInput(own_group));
-    verdict = GetCollector(thread_index, epoch)
-                  .CollectPieces(own_group.layout, pieces, own_group.verified_exclusions,
-                                 *own_group.check, own_group.result);
-    Buffer<int32_t>& values = own_group.result.values;
-    if (verdict.is_checked && !own_group.is_consumed) {
-      own_round->spec.consume(index, {values, values.size() / own_group.layout.shape.vector_count});
-    }
-    if (verdict.is_accepted || own_group.is_accepted) values = Buffer<int32_t>();
+      round, group_index, collector_epoch_, devices_.GetExcludedSlots(), end_tile, collects);
+  const std::vector<coding::SharePiece>& pieces = round->attempt.replies.GetPieces(group_index);
+  const coding::TileMask preview_tiles = (coding::MakeSlotMask(end_tile) - 1) &
+                                         -coding::MakeSlotMask(group.result.previewed_tile_count);
+  const auto is_previewed = [&](const coding::SharePiece& piece) {
+    return (piece.tiles.shares & preview_tiles) != 0;
   };
-  const auto end_verification = [this, verification] {
-    auto& [own_round, index, epoch, pieces, generations, verdict] = *verification;
-    own_round->groups[index].is_verifying = false;
-    ReportDamagedShares(*own_round, verdict.damaged_slots);
-    for (const coding::WrongTile& tile : verdict.wrong_tiles) {
-      verdict.wrong_digest_slots &= ~coding::MakeSlotMask(tile.slot);  // Its share says more.
-      AccuseDevice(*own_round, own_round->groups[index], tile, generations[tile.slot]);
-    }
-    on_verdict_(own_round, index, verdict);
-  };
+  verification->pieces.reserve(pieces.size());
+  std::ranges::copy_if(pieces, std::back_inserter(verification->pieces), is_previewed);
+  verification->preview_piece_count = verification->pieces.size();
+  if (collects) {
+    std::ranges::remove_copy_if(pieces, std::back_inserter(verification->pieces), is_previewed);
+    verification->generations = round->attempt.generations;
+    group.verified_arrival_count = round->attempt.replies.GetArrivalCount(group_index);
+    group.verified_exclusions = verification->excluded_slots;
+    group.is_previewing = false;
+    if (!group.is_consumed) round->attempt.verification_time = loop_.GetTime();
+  }
 
   const proto::RoundRequest& request = round->spec.request;
   const size_t value_count =
       round->spec.layout.shape.GetShareValueCount() * devices_.GetCode().GetDataShardCount();
-  tasks_.SubmitTask({.lane = group.is_accepted ? kLateCheckLane : request.lane(),
-                     .is_bulk = group.is_accepted || request.is_bulk() || request.is_background(),
-                     .is_small = value_count < kMinWorkerValueCount,
-                     .work = verify_group,
-                     .on_done = end_verification});
+  tasks_.SubmitTask(
+      {.lane = group.is_accepted ? kLateCheckLane : request.lane(),
+       .is_bulk = group.is_accepted || request.is_bulk() || request.is_background(),
+       .is_small = value_count < kMinWorkerValueCount,
+       .work = [this, verification](size_t thread) { RunVerification(*verification, thread); },
+       .on_done = [this, verification] { EndVerification(*verification); }});
+}
+
+void RoundVerifier::RunVerification(Verification& verification, size_t thread_index) {
+  const RoundSpec& spec = verification.round->spec;
+  RoundGroup& group = verification.round->groups[verification.group_index];
+  coding::ShareCollector& collector = GetCollector(thread_index, verification.epoch);
+  Buffer<int32_t>& values = group.result.values;
+  const auto view_result = [&](bool equals_preview) {
+    return RoundResult{values, values.size() / group.layout.shape.vector_count, equals_preview};
+  };
+  verification.has_preview =
+      verification.end_tile > 0 &&
+      collector.PreviewTiles(group.layout,
+                             std::span(verification.pieces).first(verification.preview_piece_count),
+                             verification.excluded_slots, verification.end_tile, group.result);
+  if (verification.has_preview) {
+    const kernels::RowRange rows = group.layout.GetRange(verification.end_tile - 1);
+    spec.preview(verification.group_index, view_result(false), rows.first_row + rows.row_count);
+  }
+  if (!verification.collects) return;
+
+  if (!group.check) group.check = spec.make_check(verification.round->GetInput(group));
+  const coding::ShareVerdict& verdict = verification.verdict = collector.CollectPieces(
+      group.layout, verification.pieces, verification.excluded_slots, *group.check, group.result);
+  if (verdict.is_checked && !group.is_consumed)
+    spec.consume(verification.group_index, view_result(verdict.equals_preview));
+  if (verdict.is_accepted || group.is_accepted) values = Buffer<int32_t>();
+}
+
+void RoundVerifier::EndVerification(Verification& verification) {
+  const std::shared_ptr<Round>& round = verification.round;
+  RoundGroup& group = round->groups[verification.group_index];
+  group.is_verifying = false;
+  if (!verification.collects) {
+    group.is_previewing = verification.has_preview;
+    // The callback takes what the task has written, before the next task writes more.
+    if (verification.has_preview) round->spec.on_previewed(verification.group_index);
+    return StartVerifications(round);
+  }
+  coding::ShareVerdict& verdict = verification.verdict;
+  ReportDamagedShares(*round, verdict.damaged_slots);
+  for (const coding::WrongTile& tile : verdict.wrong_tiles) {
+    verdict.wrong_digest_slots &= ~coding::MakeSlotMask(tile.slot);  // Its share says more.
+    AccuseDevice(*round, group, tile, verification.generations[tile.slot]);
+  }
+  on_verdict_(round, verification.group_index, verdict);
 }
 
 coding::ShareCollector& RoundVerifier::GetCollector(size_t thread_index, uint64_t epoch) {

@@ -23,9 +23,10 @@ class RoundVerifier {
   using VerdictHandler = std::function<void(const std::shared_ptr<Round>& round, size_t group_index,
                                             const coding::ShareVerdict& verdict)>;
 
-  RoundVerifier(TaskRunner& tasks, DevicePool& devices, Accuser& accuser,
+  RoundVerifier(const EventLoop& loop, TaskRunner& tasks, DevicePool& devices, Accuser& accuser,
                 const Digest& model_digest, VerdictHandler on_verdict)
-      : tasks_(tasks),
+      : loop_(loop),
+        tasks_(tasks),
         devices_(devices),
         accuser_(accuser),
         model_digest_(model_digest),
@@ -45,12 +46,20 @@ class RoundVerifier {
     std::optional<coding::ShareCollector> collector;
   };
 
-  void StartVerification(const std::shared_ptr<Round>& round, size_t group_index);
+  struct Verification;
+
+  // Previews the tiles up to `end_tile`, if that is positive, and with `collects` judges the group.
+  void StartVerification(const std::shared_ptr<Round>& round, size_t group_index, uint32_t end_tile,
+                         bool collects);
+  // Runs on any thread.
+  void RunVerification(Verification& verification, size_t thread_index);
+  void EndVerification(Verification& verification);
   // Runs on that thread.
   coding::ShareCollector& GetCollector(size_t thread_index, uint64_t epoch);
   void AccuseDevice(Round& round, const RoundGroup& group, const coding::WrongTile& tile,
                     uint32_t generation);
 
+  const EventLoop& loop_;
   TaskRunner& tasks_;
   DevicePool& devices_;
   Accuser& accuser_;

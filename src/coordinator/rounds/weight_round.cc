@@ -30,21 +30,32 @@ double EstimateProductBits(const model::ModelConfig& config, uint32_t matrix_ind
 }
 
 RoundSpec WeightRoundFactory::MakeSpec(const proto::RoundRequest& request, uint32_t matrix_index,
-                                       std::span<const uint32_t> row_counts) const {
+                                       std::span<const uint32_t> row_counts,
+                                       std::shared_ptr<const MergePlan> merge) const {
   const model::ModelConfig& config = model_.GetConfig();
   const model::MatrixShape shape = config.GetMatrixShape(matrix_index);
   const uint32_t row_count = std::reduce(row_counts.begin(), row_counts.end());
   RoundSpec spec{.request = request,
                  .layout = {coding::GetWeightRoundShape(code_, config, matrix_index, row_count),
                             ChooseTileLength(matrix_index)},
-                 .group_row_counts = {0}};
+                 .group_row_counts = {0},
+                 .input_layout = coding::MakeInputLayout(config, matrix_index, row_count, true),
+                 .matrix_kind = config.GetMatrixKind(matrix_index),
+                 .merge = std::move(merge)};
   proto::WeightRound& work = *spec.request.mutable_weights();
   work.set_matrix_index(matrix_index);
   work.set_row_count(row_count);
   work.set_tile_length(spec.layout.tile_length);
+  work.set_has_input_blocks(spec.input_layout.block_count > 1);
+  work.set_is_streamed(GetRowOrder(matrix_index).IsInterleaved());
 
-  const uint64_t group_count =
+  uint64_t group_count =
       std::max<uint64_t>(1, uint64_t{row_count} * shape.row_count / tuning_.min_group_value_count);
+  // Each tile of a streamed group is a task, and those run one after the other.
+  if (work.is_streamed()) {
+    group_count = std::clamp<uint64_t>(
+        thread_count_, DivideRoundingUp(group_count, spec.layout.GetTileCount()), group_count);
+  }
   uint32_t first_row = 0;
   for (const uint32_t count : row_counts) {
     if (first_row * group_count >= spec.group_row_counts.size() * row_count) {
@@ -57,10 +68,12 @@ RoundSpec WeightRoundFactory::MakeSpec(const proto::RoundRequest& request, uint3
 
   spec.reply_bytes =
       std::lround(EstimateProductBits(config, matrix_index) / 8 * row_count * shape.row_count);
+  const double device_row_count =
+      spec.merge ? 1.0 * spec.merge->row_count / spec.merge->lane_count : row_count;
   const auto estimate_nanoseconds = [&](uint32_t bits) {
     // Values of more than 8 bits take two multiplications.
     return std::max(bits / 8.0 / kDeviceBytesPerNanosecond,
-                    row_count * DivideRoundingUp(bits, 8) / kDeviceProductsPerNanosecond);
+                    device_row_count * DivideRoundingUp(bits, 8) / kDeviceProductsPerNanosecond);
   };
   const uint32_t plain_bits = config.GetWeightBits(matrix_index);
   const double plain_time = estimate_nanoseconds(plain_bits);

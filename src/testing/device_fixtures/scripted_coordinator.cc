@@ -32,8 +32,8 @@ uint64_t ScriptedCoordinator::SendRound(uint32_t slot, proto::RoundRequest reque
     (form == ReplyForm::kShare ? request.mutable_share_tiles() : request.mutable_digest_tiles())
         ->Resize(coding::kMaxDeviceCount, 1);
   }
-  if (request.input_row_count() == 0)
-    request.set_input_row_count(std::max(1U, request.weights().row_count()));
+  if (request.input_part_count() == 0)
+    request.set_input_part_count(std::max(1U, request.weights().row_count()));
   const model::ModelConfig& config = model_.GetConfig();
   Bytes payload = CopyBytes(input);
   if (request.has_weights() && request.weights().matrix_index() < config.GetMatrixCount()) {

@@ -42,6 +42,12 @@ bool IsInScope(LieScope scope, const model::ModelConfig& config,
   return false;
 }
 
+bool IsLastFrame(const device::ServiceSpec& spec, const proto::RoundRequest& request) {
+  return !request.has_weights() ||
+         request.first_input_part() + request.input_part_count() >=
+             device::GetInputLayout(spec, request.weights()).GetPartCount();
+}
+
 // The same on every device that receives the round, whatever its tiles there.
 uint64_t HashRound(uint64_t seed, const proto::RoundRequest& request) {
   return DigestHash()(Hasher()
@@ -131,7 +137,7 @@ void LyingTransport::PlanLie(uint32_t peer_index, proto::RoundRequest& request) 
   const coding::TileSelection tiles = device::GetRequestedTiles(request, slot_);
   const std::optional<ReplyFormat> format = ReplyFormat::Create(*connection.spec, request);
   if (tiles.GetTiles() == 0 || !format) return;
-  if (request.first_input_row() == 0 && !connection.lies.contains(request.round_id())) {
+  if (request.first_input_part() == 0 && !connection.lies.contains(request.round_id())) {
     if (config_.mode == LieMode::kNone ||
         !IsInScope(config_.scope, connection.spec->config, request)) {
       return;
@@ -154,10 +160,7 @@ void LyingTransport::PlanLie(uint32_t peer_index, proto::RoundRequest& request) 
   request.clear_digest_tiles();
   request.mutable_share_tiles()->Resize(coding::kMaxDeviceCount, 0);
   request.set_share_tiles(static_cast<int>(slot_), needs_no_share ? 0 : tiles.GetTiles());
-  if (!needs_no_share ||
-      request.first_input_row() + request.input_row_count() < request.weights().row_count()) {
-    return;
-  }
+  if (!needs_no_share || !IsLastFrame(*connection.spec, request)) return;
   std::vector<PieceValues> pieces;
   for (uint32_t index = 0; index < format->groups.size(); ++index) {
     const size_t value_count = format->groups[index].layout.shape.GetShareValueCount();

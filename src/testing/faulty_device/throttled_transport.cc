@@ -25,10 +25,6 @@ size_t GetFrameBytes(const Frame& frame) {
   return frame.header.size() + (frame.payload ? frame.payload->size() : 0);
 }
 
-bool StartsRoundForSlot(const proto::RoundRequest& request, uint32_t slot) {
-  return request.first_input_row() == 0 && device::GetRequestedTiles(request, slot).GetTiles() != 0;
-}
-
 Duration ConvertMilliseconds(double milliseconds) {
   return std::chrono::duration_cast<Duration>(
       std::chrono::duration<double, std::milli>(milliseconds));
@@ -66,13 +62,25 @@ void ThrottledTransport::OnFrame(uint32_t peer_index, Frame frame) {
   proto::CoordinatorMessage message;
   // Rounds that arrive during a stall do not extend it: the device has not read them.
   if (config_.stall_probability > 0 && loop_.GetTime() >= stall_end_time_ &&
-      message.ParseFromString(frame.header) && StartsRoundForSlot(message.round(), slot_) &&
+      message.ParseFromString(frame.header) && RecordRoundStart(peer_index, message.round()) &&
       random_.DrawFraction() < config_.stall_probability) {
     stall_end_time_ = std::max(busy_end_time_, loop_.GetTime()) + DrawStall();
     busy_end_time_ = stall_end_time_;
   }
   QueueFrame(incoming_, peer_index, std::move(frame), loop_.GetTime());
   ReleaseFrames();
+}
+
+bool ThrottledTransport::RecordRoundStart(uint32_t peer_index, const proto::RoundRequest& request) {
+  if (request.first_input_part() > 0 || device::GetRequestedTiles(request, slot_).GetTiles() == 0)
+    return false;
+  if (request.merged_lane() == 0) return true;
+  auto& [matrix_index, peers] = merged_rounds_[request.merged_lane()];
+  const bool is_new = matrix_index != request.weights().matrix_index() || peers == 0 ||
+                      coding::HasSlot(peers, peer_index);
+  matrix_index = request.weights().matrix_index();
+  peers = (is_new ? 0 : peers) | coding::MakeSlotMask(peer_index);
+  return is_new;
 }
 
 void ThrottledTransport::OnDisconnected(uint32_t peer_index) {

@@ -5,6 +5,7 @@
 
 #include "base/event_loop.h"
 #include "base/random.h"
+#include "protocol/device.pb.h"
 #include "testing/faulty_device/fault_config.h"
 #include "testing/faulty_device/transport_decorator.h"
 
@@ -49,6 +50,9 @@ class ThrottledTransport final : public TransportDecorator {
   void ReleaseDueFrames(Direction& direction);
   void ScheduleRelease();
   TimePoint GetReleaseTime(const Direction& direction, const Stream& stream) const;
+  // Returns whether `request` starts a round on this device. The requests of several coordinators
+  // for one matrix of a merged lane are one round.
+  bool RecordRoundStart(uint32_t peer_index, const proto::RoundRequest& request);
   Duration DrawStall();
   Duration DrawRetransmissionDelay(size_t packet_count);
 
@@ -63,6 +67,8 @@ class ThrottledTransport final : public TransportDecorator {
   TimePoint stall_end_time_;
   TimePoint compute_start_time_;  // When the device last received or answered a round.
   TimePoint timer_time_ = TimePoint::max();
+  // By merged lane: the matrix of its last round, and the peers that have requested it.
+  std::map<uint32_t, std::pair<uint32_t, uint32_t>> merged_rounds_;
   CallbackGuard guard_;
 };
 

@@ -13,12 +13,12 @@ void HeadRoundTap::DecodeRequest(const Frame& frame) {
   const uint32_t matrix_index = request.weights().matrix_index();
   if (!request.has_weights() || matrix_index % (spec_.config.GetMatrixCount() - 1) != 0) return;
   const size_t column_count = spec_.config.hidden_size;
-  std::vector<int8_t> values(request.input_row_count() * column_count);
+  std::vector<int8_t> values(request.input_part_count() * column_count);
   CODEDLM_CHECK(coding::DecodeInputRows(*frame.payload, column_count, values));
   if (matrix_index == 0) {
     values.resize(column_count);
     // A late wrong digest makes the engine ask for the share of an earlier pass.
-    if (request.first_input_row() == 0 && values != first_inputs_[request.lane()] &&
+    if (request.first_input_part() == 0 && values != first_inputs_[request.lane()] &&
         auditor_.RecordStage(request.lane(), request.round_id())) {
       first_inputs_[request.lane()] = values;
     }
@@ -28,9 +28,9 @@ void HeadRoundTap::DecodeRequest(const Frame& frame) {
   const ReplyFormat& format =
       formats_.try_emplace(request.round_id(), ReplyFormat::Create(spec_, request).value())
           .first->second;
-  for (uint32_t i = 0; i < request.input_row_count(); ++i) {
+  for (uint32_t i = 0; i < request.input_part_count(); ++i) {
     const std::span input = std::span(values).subspan(i * column_count, column_count);
-    auditor_.RecordInput(request.lane(), {request.round_id(), request.first_input_row() + i},
+    auditor_.RecordInput(request.lane(), {request.round_id(), request.first_input_part() + i},
                          {input.begin(), input.end()}, format.groups[0].layout.GetTileCount());
   }
 }

@@ -233,6 +233,7 @@ void CoordinatorMonitor::UpdateViews() {
   for (uint32_t id = 0; id < peers_.size(); ++id) {
     if (IsAlive(id)) reports[id] = MakeReport(peers_[id].heartbeat);
   }
+  reports[options_.coordinator_id].generator.round_totals = generator_status_.round_totals;
   MarkOtherModels(mirror_.GetState().GetMaintenance(), reports);
   for (uint32_t id = 0; id < peers_.size(); ++id) UpdateView(id, std::move(reports[id]));
 }

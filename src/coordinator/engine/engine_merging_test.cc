@@ -1,0 +1,185 @@
+#include <gmock/gmock.h>
+
+#include "coordinator/engine/engine_fixture.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+// A station on one switch, whose model has the wavefront, and whose passes take about 0.1 s.
+class EngineMergingTest : public EngineFixture {
+ protected:
+  struct Request {
+    uint32_t owner = 0;
+    TimePoint time;
+    proto::RoundRequest message;
+  };
+
+  EngineMergingTest() : EngineFixture(4) {
+    model_ = wavefront_model_.GetModel();
+    tuning_.rounds = {.min_tile_weight_count = 0, .min_group_value_count = 1500};
+    tuning_.spreads_prompts = false;
+    network_.SetOptions({.delay = {300us, 400us}});
+  }
+
+  static model::ModelConfig MakeWavefrontConfig() {
+    model::ModelConfig config = *model::GetPresetConfig("tiny");
+    config.layer_count = 24;
+    config.weight_bits = 5;
+    config.matrix_precisions.assign(config.GetMatrixCount(), {5, 40});
+    return config;
+  }
+
+  // Records the weight requests that slot 0 is sent.
+  void StartRecordedStation() {
+    StartStation();
+    for (auto& [id, node] : engines_) {
+      node->filter.should_drop = [this, owner = id](uint32_t slot, const Frame& frame) {
+        proto::CoordinatorMessage message;
+        if (slot == 0 && message.ParseFromString(frame.header) && message.round().has_weights())
+          requests_.push_back({owner, scheduler_.GetTime(), message.round()});
+        return false;
+      };
+    }
+  }
+
+  // Starts 5 answers on each owner, a third of a pass apart.
+  void StartAnswers(uint32_t token_count) {
+    for (uint32_t owner = 0; owner < kEngineCount; ++owner) {
+      for (uint32_t index = 0; index < 5; ++index)
+        StartJob(owner, fmt::format("{}.{}", owner, index), MakePrompt(jobs_.size(), 1),
+                 token_count);
+      scheduler_.RunFor(35ms);
+    }
+  }
+
+  // Returns the largest time between the next `token_count` tokens of an answer.
+  Duration MeasureLargestGap(const std::string& id, size_t token_count) {
+    Duration gap{};
+    for (size_t index = 0; index < token_count; ++index) {
+      const TimePoint time = scheduler_.GetTime();
+      WaitForTokens(id, answers_[id].size() + 1);
+      gap = std::max(gap, scheduler_.GetTime() - time);
+    }
+    return gap;
+  }
+
+  // Waits for a few passes, and expects that all owners have sent the same rounds at the same time.
+  void ExpectMergedPasses() {
+    requests_.clear();
+    MeasureLargestGap("0.0", 2);
+    std::erase_if(requests_, [](const Request& request) {
+      return request.message.weights().matrix_index() != 50 ||
+             request.message.first_input_part() > 0;
+    });
+    std::ranges::stable_sort(requests_, {},
+                             [](const Request& request) { return request.message.merged_lane(); });
+    ASSERT_EQ(requests_.size(), 2 * 2 * kEngineCount);
+    for (size_t index = 0; index < requests_.size(); ++index) {
+      const Request& first = requests_[index / kEngineCount * kEngineCount];
+      EXPECT_EQ(requests_[index].message.merged_lane(), 1 + index / (2 * kEngineCount));
+      EXPECT_LT(requests_[index].time - first.time, 2ms);
+      EXPECT_TRUE(
+          std::ranges::equal(requests_[index].message.share_tiles(), first.message.share_tiles()));
+    }
+  }
+
+  const model::GeneratedModel wavefront_model_{MakeWavefrontConfig()};
+  std::vector<Request> requests_;
+};
+
+TEST_F(EngineMergingTest, OwnersFallIntoStepAndAskForTheSameTiles) {
+  StartRecordedStation();
+  StartAnswers(14);
+  WaitForTokens("0.0", 9);
+  ExpectMergedPasses();
+  ExpectReferenceAnswers();
+  EXPECT_THAT(accused_slots_, IsEmpty());
+}
+
+TEST_F(EngineMergingTest, PausedOwnerDelaysTheOthersByAFractionOfOnePassAndRejoins) {
+  StartRecordedStation();
+  StartAnswers(40);
+  WaitForTokens("0.0", 9);
+  const Duration usual_gap = MeasureLargestGap("0.0", 2);
+  scheduler_.RunFor(usual_gap / 2);
+  engines_[1]->loop.PauseTasks();
+  WaitForTokens("0.0", answers_["0.0"].size() + 1);
+  EXPECT_LT(MeasureLargestGap("0.0", 1), usual_gap * 5 / 4);
+  EXPECT_LT(MeasureLargestGap("0.0", 4), usual_gap * 21 / 20);
+  engines_[1]->loop.ResumeTasks();
+  WaitForTokens("0.0", 32);
+  ExpectMergedPasses();
+  ExpectReferenceAnswers();
+  EXPECT_THAT(accused_slots_, IsEmpty());
+}
+
+TEST_F(EngineMergingTest, SlowOwnerIsLeftBehind) {
+  StartStation();
+  StartAnswers(30);
+  WaitForTokens("0.0", 9);
+  const Duration usual_gap = MeasureLargestGap("0.0", 2);
+  // It runs for 0.2 ms in each 2 ms, so no single wait for it is long.
+  const size_t first_count = answers_["0.0"].size();
+  const TimePoint start_time = scheduler_.GetTime();
+  while (answers_["0.0"].size() < first_count + 12) {
+    engines_[1]->loop.PauseTasks();
+    scheduler_.RunFor(2800us);
+    engines_[1]->loop.ResumeTasks();
+    scheduler_.RunFor(200us);
+  }
+  EXPECT_LT(scheduler_.GetTime() - start_time, 12 * usual_gap * 5 / 4);
+  EXPECT_LT(answers_["1.0"].size(), first_count + 8);
+  ExpectReferenceAnswers();
+}
+
+TEST_F(EngineMergingTest, PromptRidesInTheLanesOfTheAnswers) {
+  StartRecordedStation();
+  StartAnswers(12);
+  WaitForTokens("0.0", 3);
+  requests_.clear();
+  StartJob(0, "prompt", MakePrompt(99, 200), 2);
+  ExpectReferenceAnswers();
+  EXPECT_TRUE(std::ranges::none_of(
+      requests_, [](const Request& request) { return request.message.is_bulk(); }));
+  EXPECT_TRUE(std::ranges::any_of(requests_, [](const Request& request) {
+    return request.message.has_prefill_rows() && request.message.has_decode_rows();
+  }));
+}
+
+TEST_F(EngineMergingTest, DownRoundStartsWhileGateAndUpAreStreaming) {
+  tuning_.rounds = {.link_mbit_per_s = 20, .min_tile_weight_count = 0, .min_input_frame_bytes = 0};
+  tuning_.lanes.max_lane_count = 1;
+  StartRecordedStation();
+  StartJob(0, "job", MakePrompt(1, 100), 1);
+  ExpectReferenceAnswers();
+  EXPECT_TRUE(std::ranges::any_of(requests_, [](const Request& request) {
+    return request.message.weights().has_input_blocks() && request.message.first_input_part() > 0;
+  }));
+}
+
+// The first blocks of the down round are made from the liar's shares, and must be replaced.
+TEST_F(EngineMergingTest, LiesInStreamedTilesChangeNoTokenAndAccuseOnlyTheLiars) {
+  tuning_.rounds = {.link_mbit_per_s = 20, .min_tile_weight_count = 0, .min_input_frame_bytes = 0};
+  tuning_.lanes.max_lane_count = 1;
+  StartRecordedStation();
+  StartAnswers(3);
+  StartJob(0, "prompt", MakePrompt(99, 100), 2);
+  for (const auto& [slot, mode] :
+       {std::pair(3, testing::LieMode::kOffByOne), {4, testing::LieMode::kRandomInRange}}) {
+    requests_.clear();
+    WaitUntil([&] {
+      return !requests_.empty() && requests_.back().owner == 0 &&
+             requests_.back().message.weights().is_streamed();
+    });
+    SetLie(slot, mode);
+  }
+  ExpectReferenceAnswers();
+  EXPECT_THAT(accused_slots_, ElementsAre(3, 4));
+}
+
+}  // namespace
+}  // namespace codedlm::coordinator
