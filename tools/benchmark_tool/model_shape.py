@@ -31,7 +31,8 @@ def read_model_shape(model_directory: Path) -> ModelShape:
         file.seek(index_offset)
         config = json.loads(file.read(index_size))["config"]
     attention_size = 2 * (config["head_count"] + config["kv_head_count"]) * config["head_size"]
-    layer_size = attention_size + 3 * config["feed_forward_size"]
+    feed_forward_size = config.get("feed_forward_total_size") or config["feed_forward_size"]
+    layer_size = attention_size + 3 * feed_forward_size
     total_size = config["layer_count"] * layer_size + config["vocabulary_size"]
     return ModelShape(
         config["layer_count"], config["weight_bits"], total_size * config["hidden_size"]
