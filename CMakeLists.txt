@@ -56,7 +56,8 @@ set(modules
   coordinator/generator coordinator/rounds coordinator/cache coordinator/control/state
     coordinator/control/heartbeats coordinator/control/scheduling coordinator/control/log
     coordinator/provisioning coordinator/engine coordinator/fleet coordinator/health
-    coordinator/models coordinator/registry coordinator/self_check coordinator/sizing
+    coordinator/remediation coordinator/models coordinator/registry coordinator/self_check
+    coordinator/sizing
   client
   admin
   api/pages api

@@ -57,8 +57,11 @@ std::string FindCoordinatorObstacle(const Json& status, StatusNode node,
 }
 
 std::string FindDeviceObstacle(const Json& status, const StatusNodes& stopped_nodes) {
-  const int64_t excluded_count = std::ranges::count_if(
-      status.at("devices"), [](const Json& device) { return device.at("state") == "excluded"; });
+  const auto count_devices = [&](std::string_view state) -> int64_t {
+    return std::ranges::count_if(status.at("devices"),
+                                 [&](const Json& device) { return device.at("state") == state; });
+  };
+  const int64_t excluded_count = count_devices("probation") > 0 ? 0 : count_devices("excluded");
   const Json& code = status.at("code");
   const int64_t liar_count = std::max<int64_t>(0, code.at("f").get<int64_t>() - excluded_count);
   const int64_t required_count = code.at("k").get<int64_t>() + 2 * liar_count;
@@ -69,7 +72,8 @@ std::string FindDeviceObstacle(const Json& status, const StatusNodes& stopped_no
     const Json& usable_ids = GetMember(owner.GetEntry(status), "ready_devices");
     const int64_t count = std::ranges::count_if(
         ListRemainingNodes(status, false, stopped_nodes), [&](StatusNode device) {
-          return device.GetState(status) == "ready" &&
+          const std::string state = device.GetState(status);
+          return (state == "ready" || state == "probation") &&
                  (usable_ids.is_null() ||
                   std::count(usable_ids.begin(), usable_ids.end(), device.id) > 0);
         });
@@ -91,7 +95,11 @@ std::string FindWitnessObstacle(const Json& status, const StatusNodes& stopped_n
   };
   const int64_t voter_count = store::GetVoterCount(status.at("coordinators").size());
   const int64_t device_count = status.at("code").at("n");
-  const int64_t required_count = device_count - status.at("code").at("k").get<int64_t>() + 1;
+  // A re-encoding leaves the witness quorums as they are. Version 0.4.0 has no configured_k.
+  const Json& configured_count = GetMember(GetMember(status, "remediation"), "configured_k");
+  const int64_t data_shard_count =
+      configured_count.is_null() ? status.at("code").at("k") : configured_count;
+  const int64_t required_count = device_count - data_shard_count + 1;
   const int64_t witness_count = count_usable_nodes(false, device_count);
   // Without a model, the station has no connection to its devices and acknowledges nothing.
   if (count_usable_nodes(true, voter_count) == voter_count || witness_count >= required_count ||
@@ -116,7 +124,7 @@ bool StatusNode::IsInContact(const Json& status) const {
 
 bool StatusNode::IsServing(const Json& status) const {
   const std::string state = GetState(status);
-  return state == "ready" || state == "impaired" || state == "rebuilding";
+  return state == "ready" || state == "impaired" || state == "rebuilding" || state == "probation";
 }
 
 bool StatusNode::IsDrained(const Json& status) const {

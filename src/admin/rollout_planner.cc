@@ -83,7 +83,8 @@ class RolloutPlanner {
       return false;
     }
     const std::string state = node.GetState(status_);
-    return !must_serve || state == "ready" || state == "impaired" || state == "excluded";
+    return !must_serve || state == "ready" || state == "impaired" || state == "excluded" ||
+           state == "probation";
   }
 
   // A released board that has stopped reporting stays pending only while its node runs, and only

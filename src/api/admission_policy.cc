@@ -17,12 +17,8 @@ bool AdmissionPolicy::HasNode(const station::NodeName& node) const {
 }
 
 uint32_t AdmissionPolicy::GetGeneration(const station::NodeName& node) const {
-  if (node.role == net::NodeRole::kDevice) return status.slots[node.id].generation;
-  uint32_t generation = 0;
-  for (const coordinator::AdmissionRecord& admission : admissions) {
-    if (GetAdmittedNode(admission) == node) generation = std::max(generation, admission.generation);
-  }
-  return generation;
+  return node.role == net::NodeRole::kDevice ? status.slots[node.id].generation
+                                             : status.coordinators[node.id].generation;
 }
 
 bool AdmissionPolicy::IsReplaced(const station::NodeName& node,
@@ -67,6 +63,14 @@ std::vector<coordinator::AdmissionRecord> AdmissionPolicy::ListApprovals(
   return approvals;
 }
 
+Status AdmissionPolicy::CheckUnapproved(const std::string& serial,
+                                        const std::string& key_fingerprint) const {
+  const std::vector<coordinator::AdmissionRecord> approvals = ListApprovals(key_fingerprint);
+  if (approvals.empty()) return {};
+  return MakeError(StatusCode::kConflict, "board {} is already approved as {}", serial,
+                   station::FormatNodeName(GetAdmittedNode(approvals[0])));
+}
+
 bool AdmissionPolicy::WasExcluded(const coordinator::AdmissionRecord& admission) const {
   return !admission.is_coordinator &&
          std::ranges::any_of(status.exclusions, [&](const auto& exclusion) {
@@ -109,7 +113,7 @@ Result<coordinator::AdmissionRecord> AdmissionPolicy::PlanReinstatement(
   if (reason.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "a reinstatement needs a reason for the record");
   }
-  if (!status.slots[slot].is_excluded) {
+  if (!status.slots[slot].is_excluded && !status.slots[slot].is_on_probation) {
     // The client may not have received the response to an earlier request with this `reason`.
     const coordinator::AdmissionRecord* latest =
         FindAdmission({net::NodeRole::kDevice, slot}, status.slots[slot].generation);
@@ -131,10 +135,7 @@ Result<coordinator::AdmissionRecord> AdmissionPolicy::PlanApproval(
     const station::NodeName& node, uint32_t issued_generation, const std::string& serial,
     const std::string& key_fingerprint, const std::string& reason) const {
   const bool is_coordinator = node.role == net::NodeRole::kCoordinator;
-  if (const auto approvals = ListApprovals(key_fingerprint); !approvals.empty()) {
-    return MakeError(StatusCode::kConflict, "board {} is already approved as {}", serial,
-                     station::FormatNodeName(GetAdmittedNode(approvals[0])));
-  }
+  CODEDLM_RETURN_IF_ERROR(CheckUnapproved(serial, key_fingerprint));
   if (const std::optional<uint32_t> slot = FindExcludedSlot(serial);
       slot && (is_coordinator || reason.empty())) {
     return MakeError(StatusCode::kConflict, "board {} was excluded from slot {}, so {}", serial,

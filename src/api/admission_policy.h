@@ -27,6 +27,8 @@ struct AdmissionPolicy {
   bool HasSeparateBoard(uint32_t slot) const;
   // Returns the approvals of this key that no later board has ended.
   std::vector<coordinator::AdmissionRecord> ListApprovals(const std::string& key_fingerprint) const;
+  // Fails with kConflict if the key has such an approval.
+  Status CheckUnapproved(const std::string& serial, const std::string& key_fingerprint) const;
   bool WasExcluded(const coordinator::AdmissionRecord& admission) const;
   // Returns a slot from which a board with `serial` was excluded.
   std::optional<uint32_t> FindExcludedSlot(const std::string& serial) const;

@@ -50,6 +50,11 @@ ApiServer::ApiServer(EventLoop& loop, coordinator::RequestLog& log, const ApiOpt
 
 ApiServer::~ApiServer() = default;
 
+Result<std::vector<coordinator::AdmissionRecord>> ApiServer::PlanTakeover(
+    const coordinator::SpareRecord& spare, coordinator::NodeKey node) const {
+  return boards_->PlanTakeover(spare, node);
+}
+
 std::optional<int64_t> ApiServer::GetCertificateExpiry() const {
   return certificate_->GetExpiryUnixSeconds();
 }

@@ -26,6 +26,9 @@ class ApiServer {
 
   uint16_t GetPort() const { return http_server_->GetPort(); }
   std::optional<int64_t> GetCertificateExpiry() const;  // In Unix seconds.
+  // As BoardService::PlanTakeover.
+  Result<std::vector<coordinator::AdmissionRecord>> PlanTakeover(
+      const coordinator::SpareRecord& spare, coordinator::NodeKey node) const;
 
  private:
   ApiServer(EventLoop& loop, coordinator::RequestLog& log, const ApiOptions& options,

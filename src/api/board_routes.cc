@@ -6,6 +6,7 @@
 #include "api/json_response.h"
 #include "api/status_format.h"
 #include "coordinator/control/state/mutations.h"
+#include "coordinator/remediation/spare_mutations.h"
 #include "request/parameter_reader.h"
 #include "station/certificates.h"
 
@@ -46,9 +47,28 @@ Json FormatAdmissionHistory(AdmissionPolicy policy) {
   for (const coordinator::AdmissionRecord& admission : policy.admissions) {
     records.emplace_back(FormatAdmission(admission))
         .update({{"created", admission.created_unix_seconds},
+                 {"is_automatic", admission.is_automatic},
                  {"was_excluded", policy.WasExcluded(admission)}});
   }
   return records;
+}
+
+std::string GetSpareId(const coordinator::SpareRecord& spare) {
+  return station::ReportingBoard{.key_fingerprint = spare.key_fingerprint}.GetId();
+}
+
+Json FormatSpare(const BoardService& service, const AdmissionPolicy& policy,
+                 const coordinator::SpareRecord& spare) {
+  Json coordinator_ids = Json::array();
+  for (uint32_t id = 0; id < spare.coordinator_approvals.size(); ++id) {
+    if (service.CanReplaceCoordinator(policy, spare, id)) coordinator_ids.push_back(id);
+  }
+  return {{"id", GetSpareId(spare)},
+          {"serial", spare.board_serial},
+          {"is_connected", std::ranges::count(service.ListPendingBoards(), spare.key_fingerprint,
+                                              &station::ReportingBoard::key_fingerprint) > 0},
+          {"is_secured", !spare.coordinator_approvals.empty()},
+          {"coordinators", coordinator_ids}};
 }
 
 Json FormatBoards(const BoardService& service) {
@@ -74,6 +94,9 @@ Json FormatBoards(const BoardService& service) {
     if (!policy.ListApprovals(board.key_fingerprint).empty()) continue;
     body["pending"].push_back(FormatPendingBoard(policy, board));
   }
+  body["spares"] = Json::array();
+  for (const coordinator::SharedSpare& spare : policy.status.spares)
+    body["spares"].push_back(FormatSpare(service, policy, *spare));
   body["admissions"] = FormatAdmissionHistory(std::move(policy));
   return body;
 }
@@ -207,6 +230,50 @@ Result<Admissions> PlanRequestedReinstatement(const BoardService& service, const
                    AbbreviateJson(call.path_argument), policy.status.slots.size() - 1);
 }
 
+Result<coordinator::SpareRecord> PlanRequestedSpare(const BoardService& service,
+                                                    const RouteCall& call) {
+  CODEDLM_ASSIGN_OR_RETURN(const Json body,
+                           ParseAdmissionBody(call.request.body, {"coordinators"}));
+  const Json& entries = GetMember(body, "coordinators");
+  const size_t count = service.GetPolicy().status.coordinators.size();
+  if (!entries.is_null() && !(entries.is_array() && entries.size() == count)) {
+    return MakeParameterError("coordinators", fmt::format("an array of {} objects", count),
+                              entries);
+  }
+  std::vector<station::NodeCertificates> certificates;
+  for (const Json& entry : entries) {
+    station::NodeCertificates& added = certificates.emplace_back();
+    CODEDLM_ASSIGN_OR_RETURN(added.certificate,
+                             ReadBoundedText(entry, "certificate", kMaxAdmissionPemBytes));
+    CODEDLM_ASSIGN_OR_RETURN(added.https_chain,
+                             ReadBoundedText(entry, "https_chain", kMaxAdmissionPemBytes));
+  }
+  return service.PlanSpare(call.path_argument, certificates);
+}
+
+Result<coordinator::SpareRecord> PlanSpareWithdrawal(const BoardService& service,
+                                                     const RouteCall& call) {
+  for (const coordinator::SharedSpare& spare : service.GetPolicy().status.spares) {
+    const station::ReportingBoard board{.serial = spare->board_serial,
+                                        .key_fingerprint = spare->key_fingerprint};
+    if (station::HasBoardName(board, call.path_argument))
+      return coordinator::SpareRecord{board.serial, board.key_fingerprint, 0, true};
+  }
+  return MakeError(StatusCode::kNotFound, "no spare has the serial number or id {}",
+                   AbbreviateJson(call.path_argument));
+}
+
+void CommitSpare(const BoardService& service, coordinator::RequestLog& log,
+                 const Result<coordinator::SpareRecord>& spare, const RouteCall& call) {
+  if (!spare.IsOk()) return call.responder->SendResponse(MakeErrorResponse(spare.GetStatus()));
+  RunCommand(
+      log, call, "spare/" + GetSpareId(*spare), coordinator::MakeSpareUpdate(*spare),
+      [body = FormatSpare(service, service.GetPolicy(), *spare),
+       responder = call.responder](const Status& status) {
+        responder->SendResponse(status.IsOk() ? MakeJsonResponse(body) : MakeErrorResponse(status));
+      });
+}
+
 // Commits the records that `plan` returns, which have one node id, and then responds with them.
 void CommitAdmissions(coordinator::RequestLog& log, const std::function<Result<Admissions>()>& plan,
                       const RouteCall& call) {
@@ -255,6 +322,11 @@ std::vector<Route> MakeBoardRoutes(const BoardService& service, coordinator::Req
           log, [&service, plan, call] { return plan(service, call); }, call);
     };
   };
+  const auto make_spare_committer = [&](auto plan) {
+    return [&service, &log, plan](const RouteCall& call) {
+      CommitSpare(service, log, plan(service, call), call);
+    };
+  };
   const auto list_boards = [&service](const RouteCall& call) {
     call.responder->SendResponse(MakeJsonResponse(FormatBoards(service)));
   };
@@ -279,6 +351,8 @@ std::vector<Route> MakeBoardRoutes(const BoardService& service, coordinator::Req
       make_route("GET", "/v1/boards", list_boards),
       make_route("POST", "/v1/boards/generations", record_generation),
       make_route("POST", "/v1/boards/*/approve", make_committer(PlanRequestedApproval)),
+      make_route("POST", "/v1/boards/*/spare", make_spare_committer(PlanRequestedSpare)),
+      make_route("DELETE", "/v1/boards/*/spare", make_spare_committer(PlanSpareWithdrawal)),
       make_route("POST", "/v1/devices/*/reinstate", make_committer(PlanRequestedReinstatement))};
 }
 

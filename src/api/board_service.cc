@@ -56,16 +56,19 @@ uint32_t BoardService::GetIssuedGeneration(const AdmissionPolicy& policy,
   return std::max(policy.GetGeneration(node), log_.GetNodeRecord(key).issued_generation);
 }
 
+Result<station::ReportingBoard> BoardService::FindPendingBoard(
+    const std::string& board_name) const {
+  if (AcceptsBoards()) return station::FindBoard(ListPendingBoards(), board_name);
+  return MakeError(StatusCode::kConflict,
+                   "this station is in no cooperative, so swap boards with `codedlm replace`");
+}
+
 Result<std::vector<coordinator::AdmissionRecord>> BoardService::PlanApproval(
     const ApprovalRequest& request) const {
-  if (!AcceptsBoards()) {
-    return MakeError(StatusCode::kConflict,
-                     "this station is in no cooperative, so swap boards with `codedlm replace`");
-  }
   const AdmissionPolicy policy = GetPolicy();
   if (auto approvals = FindRepeatedApproval(policy, request); !approvals.empty()) return approvals;
   CODEDLM_ASSIGN_OR_RETURN(const station::ReportingBoard board,
-                           station::FindBoard(ListPendingBoards(), request.board_name));
+                           FindPendingBoard(request.board_name));
   CODEDLM_ASSIGN_OR_RETURN(const uint32_t id,
                            request.node ? request.node->id : policy.ChooseSlot(board.serial));
   std::vector<coordinator::AdmissionRecord> admissions;
@@ -81,6 +84,74 @@ Result<std::vector<coordinator::AdmissionRecord>> BoardService::PlanApproval(
   }
   CODEDLM_ASSIGN_OR_RETURN(admissions.emplace_back(),
                            PlanDeviceApproval(policy, board, id, request.reason));
+  return admissions;
+}
+
+Result<coordinator::SpareRecord> BoardService::PlanSpare(
+    const std::string& board_name,
+    const std::vector<station::NodeCertificates>& coordinator_certificates) const {
+  CODEDLM_ASSIGN_OR_RETURN(const station::ReportingBoard board, FindPendingBoard(board_name));
+  const AdmissionPolicy policy = GetPolicy();
+  CODEDLM_RETURN_IF_ERROR(policy.CheckUnapproved(board.serial, board.key_fingerprint));
+  if (const std::optional<uint32_t> slot = policy.FindExcludedSlot(board.serial)) {
+    return MakeError(StatusCode::kConflict,
+                     "board {} was excluded from slot {}, so it cannot be a spare", board.serial,
+                     *slot);
+  }
+  coordinator::SpareRecord spare{
+      board.serial, board.key_fingerprint,
+      static_cast<uint32_t>(std::ranges::count(policy.admissions, board.key_fingerprint,
+                                               &coordinator::AdmissionRecord::key_fingerprint))};
+  for (uint32_t id = 0; const station::NodeCertificates& certificates : coordinator_certificates) {
+    spare.coordinator_approvals.push_back(
+        {.is_coordinator = true,
+         .node_id = id,
+         .generation = GetIssuedGeneration(policy, {net::NodeRole::kCoordinator, id}),
+         .board_serial = board.serial,
+         .key_fingerprint = board.key_fingerprint,
+         .certificate = certificates.certificate,
+         .https_chain = certificates.https_chain});
+    CODEDLM_RETURN_IF_ERROR(CheckCoordinatorCertificates(spare.coordinator_approvals.back()));
+    if (!CanReplaceCoordinator(policy, spare, id)) {
+      return MakeError(StatusCode::kConflict,
+                       "the certificate for coordinator {} needs an unused generation and the host "
+                       "{}; use the current copy of the station's directory",
+                       id, config_.coordinators[id].host);
+    }
+    ++id;
+  }
+  return spare;
+}
+
+bool BoardService::CanReplaceCoordinator(const AdmissionPolicy& policy,
+                                         const coordinator::SpareRecord& spare, uint32_t id) const {
+  if (id >= std::min(spare.coordinator_approvals.size(), config_.coordinators.size())) return false;
+  const coordinator::AdmissionRecord& approval = spare.coordinator_approvals[id];
+  const auto chain = station::ParseCertificates(approval.certificate);
+  return approval.generation > policy.GetGeneration(GetAdmittedNode(approval)) && chain.IsOk() &&
+         station::ListsHost(*chain->front(), config_.coordinators[id].host);
+}
+
+Result<std::vector<coordinator::AdmissionRecord>> BoardService::PlanTakeover(
+    const coordinator::SpareRecord& spare, coordinator::NodeKey node) const {
+  CODEDLM_ASSIGN_OR_RETURN(
+      station::ReportingBoard board,
+      FindPendingBoard(station::ReportingBoard{.key_fingerprint = spare.key_fingerprint}.GetId()));
+  const AdmissionPolicy policy = GetPolicy();
+  if (board.key_fingerprint != spare.key_fingerprint ||
+      (node.is_coordinator && !CanReplaceCoordinator(policy, spare, node.id))) {
+    return MakeError(StatusCode::kConflict, "spare {} has no valid approval for this node",
+                     spare.board_serial);
+  }
+  board.serial = spare.board_serial;  // The one that the administrator has checked.
+  std::vector<coordinator::AdmissionRecord> admissions;
+  if (node.is_coordinator) {
+    admissions.push_back(spare.coordinator_approvals[node.id]);
+    if (node.id >= config_.shared_board_count || policy.HasSeparateBoard(node.id))
+      return admissions;
+  }
+  CODEDLM_ASSIGN_OR_RETURN(admissions.emplace_back(),
+                           PlanDeviceApproval(policy, board, node.id, /*reason=*/""));
   return admissions;
 }
 

@@ -53,8 +53,19 @@ class BoardService {
   // Returns two records for a board that runs a coordinator and a device.
   Result<std::vector<coordinator::AdmissionRecord>> PlanApproval(
       const ApprovalRequest& request) const;
+  // `coordinator_certificates` is empty, or has those of a secured spare, by coordinator id.
+  Result<coordinator::SpareRecord> PlanSpare(
+      const std::string& board_name,
+      const std::vector<station::NodeCertificates>& coordinator_certificates) const;
+  // Returns whether the approval that `spare` has for the coordinator `id` is still valid.
+  bool CanReplaceCoordinator(const AdmissionPolicy& policy, const coordinator::SpareRecord& spare,
+                             uint32_t id) const;
+  // Returns the approvals with which `spare` takes over `node`. Fails unless its board is pending.
+  Result<std::vector<coordinator::AdmissionRecord>> PlanTakeover(
+      const coordinator::SpareRecord& spare, coordinator::NodeKey node) const;
 
  private:
+  Result<station::ReportingBoard> FindPendingBoard(const std::string& board_name) const;
   Result<coordinator::AdmissionRecord> PlanDeviceApproval(const AdmissionPolicy& policy,
                                                           const station::ReportingBoard& board,
                                                           uint32_t slot,

@@ -4,6 +4,7 @@
 #include <ctime>
 
 #include "api/json_response.h"
+#include "api/remediation_format.h"
 #include "net/http/http_client.h"
 
 namespace codedlm::api {
@@ -34,8 +35,8 @@ Json FormatDevice(const station::CoordinatorConfig& config, const AdmissionPolic
   const bool shares_board = slot < config.shared_board_count && !policy.HasSeparateBoard(slot);
   const coordinator::DeviceReport& device = status.devices[slot];
   const auto latency = std::chrono::round<std::chrono::microseconds>(device.round_latency);
-  const bool is_in_use = device.state == coordinator::DeviceState::kReady ||
-                         device.state == coordinator::DeviceState::kRebuilding;
+  const bool is_in_use = device.state != coordinator::DeviceState::kUnavailable &&
+                         device.state != coordinator::DeviceState::kExcluded;
   Json body = {
       {"id", slot},
       {"state", kDeviceStateNames.at(static_cast<size_t>(device.state))},
@@ -62,7 +63,9 @@ Json FormatDamageCounts(const DamageCounts& counts) {
 Json ListReadyDevices(const coordinator::GeneratorStatus& generator) {
   Json slots = Json::array();
   for (size_t slot = 0; slot < generator.devices.size(); ++slot) {
-    if (generator.devices[slot].state == coordinator::DeviceState::kReady) slots.push_back(slot);
+    const coordinator::DeviceState state = generator.devices[slot].state;
+    if (state == coordinator::DeviceState::kReady || state == coordinator::DeviceState::kProbation)
+      slots.push_back(slot);
   }
   return slots;
 }
@@ -109,10 +112,15 @@ Json FormatExclusion(const station::CoordinatorConfig& config,
                      const coordinator::StationStatus& status,
                      const coordinator::ExclusionRecord& exclusion) {
   const coordinator::Accusation& accusation = exclusion.accusation;
+  const bool is_on_probation = accusation.slot < status.slots.size() &&
+                               status.slots[accusation.slot].is_on_probation &&
+                               accusation.generation + 1 == GetGeneration(status, accusation.slot);
   return {
       {"device", accusation.slot},
       {"generation", accusation.generation},
-      {"is_replaced", accusation.generation < GetGeneration(status, accusation.slot)},
+      {"is_replaced",
+       accusation.generation < GetGeneration(status, accusation.slot) && !is_on_probation},
+      {"is_on_probation", is_on_probation},
       {"created", exclusion.created_unix_seconds},
       {"summary", accusation.summary},
       {"coordinator", exclusion.coordinator_id},
@@ -172,25 +180,28 @@ Json FormatStatus(const ApiOptions& options, const AdmissionPolicy& policy,
                   const net::HttpRequest& request) {
   const coordinator::StationStatus& status = policy.status;
   const station::CoordinatorConfig& config = options.config;
-  Json body = {{"coordinator_id", status.coordinator_id},
-               {"pause_reason", FormatOptionalText(status.pause_reason)},
-               {"cluster_version", status.cluster_version},
-               {"model", FormatModelIdentity(options.models->GetCurrentModel())},
-               {"notice", FormatOptionalText(config.notice)},
-               {"code",
-                {{"n", config.device_count},
-                 {"k", config.data_shard_count},
-                 {"f", config.max_faulty_count}}},
-               {"requests",
-                {{"queued", status.queued_request_count},
-                 {"running", status.running_request_count},
-                 {"unread", status.unread_request_count},
-                 {"retained", status.retained_request_count}}},
-               {"devices", Json::array()},
-               {"coordinators", Json::array()},
-               {"peers", Json::array()},
-               {"exclusions", Json::array()}};
-  body.update(FormatHealth(AssessHealth(config, status), request));
+  Json body = {
+      {"coordinator_id", status.coordinator_id},
+      {"pause_reason", FormatOptionalText(status.pause_reason)},
+      {"cluster_version", status.cluster_version},
+      {"model", FormatModelIdentity(options.models->GetCurrentModel())},
+      {"notice", FormatOptionalText(config.notice)},
+      {"code",
+       {{"n", config.device_count},
+        {"k", status.maintenance.GetDataShardCount(config.device_count, config.data_shard_count)},
+        {"f", config.max_faulty_count}}},
+      {"requests",
+       {{"queued", status.queued_request_count},
+        {"running", status.running_request_count},
+        {"unread", status.unread_request_count},
+        {"retained", status.retained_request_count}}},
+      {"devices", Json::array()},
+      {"coordinators", Json::array()},
+      {"peers", Json::array()},
+      {"exclusions", Json::array()}};
+  const coordinator::StationHealth health = AssessHealth(config, status);
+  body.update(FormatHealth(health, request));
+  body["remediation"] = FormatRemediation(options, policy, health.device_margin);
   for (size_t slot = 0; slot < status.devices.size(); ++slot) {
     body["devices"].push_back(FormatDevice(config, policy, slot));
   }

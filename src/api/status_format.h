@@ -14,8 +14,8 @@
 namespace codedlm::api {
 
 // Indexed by DeviceState and CoordinatorState.
-inline constexpr std::array<std::string_view, 4> kDeviceStateNames = {"unavailable", "rebuilding",
-                                                                      "ready", "excluded"};
+inline constexpr std::array<std::string_view, 5> kDeviceStateNames = {
+    "unavailable", "rebuilding", "ready", "excluded", "probation"};
 inline constexpr std::array<std::string_view, 6> kCoordinatorStateNames = {
     "unavailable", "recovering", "paused", "ready", "other_model", "impaired"};
 

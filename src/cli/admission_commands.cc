@@ -22,6 +22,7 @@ struct ApprovalArguments {
   std::optional<uint32_t> device_id;
   std::optional<uint32_t> coordinator_id;
   std::string reason;
+  bool is_secured_spare = false;
   bool is_confirmed = false;
   bool replaces_api_key = false;
   std::filesystem::path directory;
@@ -45,14 +46,15 @@ Status ConfirmApproval(const client::StationClient& client, const ApprovalArgume
       admin::FetchBoardHistory(&client, arguments.directory, {serial});
   const bool was_excluded = history.excluded_serials.contains(serial);
   fmt::print(stderr, "{}", history.text);
-  if (was_excluded && (arguments.coordinator_id ||
-                       arguments.reason.find_first_not_of(" \t") == std::string::npos)) {
-    return MakeError(StatusCode::kConflict, "board {} was excluded, so {}", serial,
-                     arguments.coordinator_id ? "it cannot become a coordinator"
-                                              : "its approval needs --reason");
+  const bool is_coordinator = arguments.coordinator_id || arguments.is_secured_spare;
+  if (was_excluded &&
+      (is_coordinator || arguments.reason.find_first_not_of(" \t") == std::string::npos)) {
+    return MakeError(
+        StatusCode::kConflict, "board {} was excluded, so {}", serial,
+        is_coordinator ? "it cannot become a coordinator" : "its approval needs --reason");
   }
   if (was_excluded) warnings += "This board has sent a wrong share before.\n";
-  if (arguments.coordinator_id && (history.has_records || !history.is_complete)) {
+  if (is_coordinator && (history.has_records || !history.is_complete)) {
     warnings +=
         "A coordinator gets the station's secrets and all its requests, and cannot be revoked. Use "
         "only a board that has been kept secure, or whose image has just been written again.\n";
@@ -113,13 +115,7 @@ Status CheckCoordinatorHost(client::StationClient client,
 }
 
 // `boards` is the body of GET /v1/boards.
-Status ApproveThroughStation(client::StationClient& client, const ApprovalArguments& arguments,
-                             const Json& boards) {
-  if (arguments.replaces_api_key) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the station's store runs, so omit --new-api-key; `codedlm station update "
-                     "--new-api-key` replaces the key");
-  }
+Result<station::ReportingBoard> FindPendingBoard(const Json& boards, const std::string& name) {
   std::vector<station::ReportingBoard> pending_boards;
   for (const Json& entry : boards.at("pending")) {
     CODEDLM_ASSIGN_OR_RETURN(auto chain,
@@ -128,29 +124,90 @@ Status ApproveThroughStation(client::StationClient& client, const ApprovalArgume
     pending_boards.push_back(
         {entry.at("serial"), entry.at("address"), std::move(chain[0]), fingerprint});
   }
+  return station::FindBoard(pending_boards, name);
+}
+
+// Returns the members of a request that certify `board` as the next generation of a coordinator.
+Result<Json> CertifyCoordinator(const client::StationClient& client,
+                                const ApprovalArguments& arguments, const Json& boards,
+                                const station::ReportingBoard& board, uint32_t id) {
+  const station::NodeName name{net::NodeRole::kCoordinator, id};
+  const station::StationDirectory directory(arguments.directory);
+  CODEDLM_RETURN_IF_ERROR(CheckCoordinatorHost(client, directory, name));
+  CODEDLM_ASSIGN_OR_RETURN(
+      const station::NodeCertificates certificates,
+      station::CertifyBoard(directory, name, admin::GetIssuedGeneration(boards, name) + 1,
+                            *board.certificate, board.serial));
+  return Json{{"certificate", certificates.certificate}, {"https_chain", certificates.https_chain}};
+}
+
+Status ApproveThroughStation(client::StationClient& client, const ApprovalArguments& arguments,
+                             const Json& boards) {
+  if (arguments.replaces_api_key) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the station's store runs, so omit --new-api-key; `codedlm station update "
+                     "--new-api-key` replaces the key");
+  }
   Json body = {{"reason", arguments.reason}};
   if (boards.at("accepts_boards") == false) {  // The station's error says what to do instead.
     return PostAdmission(client, fmt::format("/v1/boards/{}/approve", arguments.board_name), body);
   }
-  CODEDLM_ASSIGN_OR_RETURN(const auto board,
-                           station::FindBoard(pending_boards, arguments.board_name));
+  CODEDLM_ASSIGN_OR_RETURN(const auto board, FindPendingBoard(boards, arguments.board_name));
   CODEDLM_ASSIGN_OR_RETURN(const std::string eviction, DescribeEviction(client, arguments));
   CODEDLM_RETURN_IF_ERROR(ConfirmApproval(client, arguments, board.serial, eviction));
   if (arguments.device_id) body["device"] = *arguments.device_id;
   if (arguments.coordinator_id) {
-    const station::NodeName name{net::NodeRole::kCoordinator, *arguments.coordinator_id};
-    CODEDLM_RETURN_IF_ERROR(
-        CheckCoordinatorHost(client, station::StationDirectory(arguments.directory), name));
-    const uint32_t generation = admin::GetIssuedGeneration(boards, name);
     CODEDLM_ASSIGN_OR_RETURN(
-        const station::NodeCertificates certificates,
-        station::CertifyBoard(station::StationDirectory(arguments.directory), name, generation + 1,
-                              *board.certificate, board.serial));
-    body.update({{"coordinator", name.id},
-                 {"certificate", certificates.certificate},
-                 {"https_chain", certificates.https_chain}});
+        const Json certificates,
+        CertifyCoordinator(client, arguments, boards, board, *arguments.coordinator_id));
+    body.update(certificates);
+    body["coordinator"] = *arguments.coordinator_id;
   }
   return PostAdmission(client, fmt::format("/v1/boards/{}/approve", board.GetId()), body);
+}
+
+// The station reserves the generation of each certificate, so that no other board gets it.
+Result<Json> CertifySecuredSpare(client::StationClient& client, const ApprovalArguments& arguments,
+                                 const Json& boards, const station::ReportingBoard& board) {
+  Json certificates = Json::array();
+  for (const Json& node : boards.at("nodes")) {
+    if (node.at("role") != "coordinator") continue;
+    CODEDLM_ASSIGN_OR_RETURN(certificates.emplace_back(),
+                             CertifyCoordinator(client, arguments, boards, board, node.at("id")));
+    const Json body = {{"coordinator", node.at("id")},
+                       {"generation", node.at("issued_generation").get<uint32_t>() + 1}};
+    CODEDLM_RETURN_IF_ERROR(
+        client.FetchJson({"POST", "/v1/boards/generations", {}, FormatJson(body)}).GetStatus());
+  }
+  return certificates;
+}
+
+Status ApproveSpare(client::StationClient& client, ApprovalArguments arguments) {
+  CODEDLM_ASSIGN_OR_RETURN(const Json boards, client.FetchJson({.path = "/v1/boards"}));
+  Json body = Json::object();
+  if (boards.at("accepts_boards") == true) {  // Otherwise the station's error says what to do.
+    CODEDLM_ASSIGN_OR_RETURN(const auto board, FindPendingBoard(boards, arguments.board_name));
+    CODEDLM_RETURN_IF_ERROR(ConfirmApproval(client, arguments, board.serial, ""));
+    if (arguments.is_secured_spare) {
+      CODEDLM_ASSIGN_OR_RETURN(body["coordinators"],
+                               CertifySecuredSpare(client, arguments, boards, board));
+    }
+    arguments.board_name = board.GetId();
+  }
+  const std::string path = fmt::format("/v1/boards/{}/spare", arguments.board_name);
+  CODEDLM_ASSIGN_OR_RETURN(const Json spare,
+                           client.SendCommand({"POST", path, {}, FormatJson(body)}));
+  fmt::print("Board {} is now a spare for a failed device{}.\n", client::GetText(spare, "serial"),
+             arguments.is_secured_spare ? " or coordinator" : "");
+  return {};
+}
+
+Status WithdrawSpare(client::StationClient& client, const std::string& board_name) {
+  CODEDLM_ASSIGN_OR_RETURN(
+      const Json spare,
+      client.SendCommand({"DELETE", fmt::format("/v1/boards/{}/spare", board_name)}));
+  fmt::print("Board {} is no longer a spare.\n", client::GetText(spare, "serial"));
+  return {};
 }
 
 // Waits until the new coordinator `node` has the store, or cannot get it yet, and prints which.
@@ -231,6 +288,36 @@ Status ApproveWithoutStore(client::StationClient& client, const ApprovalArgument
   return WaitForRecovery(client, installer, node);
 }
 
+void DefineBoardName(CLI::App& command, std::string& board_name) {
+  command.add_option("board", board_name, "The pending board's serial number or id")
+      ->required()
+      ->check([](std::string name) {
+        std::erase(name, '_');
+        return station::IsValidSerial(name)
+                   ? ""
+                   : fmt::format("expected an id, or {}", station::kSerialRule);
+      });
+}
+
+CommandRegistration::Action DefineBoardSpare(CLI::App& command) {
+  const auto arguments = std::make_shared<ApprovalArguments>();
+  auto action = DefineClientAction(command, [arguments, &command](client::StationClient& client) {
+    arguments->directory = command.get_option("--directory")->as<std::string>();
+    return command.count("--withdraw") > 0 ? WithdrawSpare(client, arguments->board_name)
+                                           : ApproveSpare(client, *arguments);
+  });
+  DefineBoardName(command, arguments->board_name);
+  command
+      .add_flag("--secured", arguments->is_secured_spare,
+                "The board is physically secured, and may also replace a coordinator")
+      ->needs("--directory");
+  command.add_flag("--withdraw")
+      ->description("End the board's approval as a spare")
+      ->excludes("--secured");
+  command.add_flag("--yes", arguments->is_confirmed, "Approve the board without a question");
+  return action;
+}
+
 CommandRegistration::Action DefineBoardApprove(CLI::App& command) {
   const auto arguments = std::make_shared<ApprovalArguments>();
   auto action = DefineClientAction(command, [arguments, &command](client::StationClient& client) {
@@ -245,14 +332,7 @@ CommandRegistration::Action DefineBoardApprove(CLI::App& command) {
                ? ApproveWithoutStore(client, *arguments, status)
                : boards.GetStatus();
   });
-  command.add_option("board", arguments->board_name, "The pending board's serial number or id")
-      ->required()
-      ->check([](std::string name) {
-        std::erase(name, '_');
-        return station::IsValidSerial(name)
-                   ? ""
-                   : fmt::format("expected an id, or {}", station::kSerialRule);
-      });
+  DefineBoardName(command, arguments->board_name);
   command.add_option(
       "--device", arguments->device_id,
       "The slot to fill; the default is an excluded one or the only unavailable one");
@@ -283,6 +363,9 @@ CommandRegistration::Action DefineBoardReinstate(CLI::App& command) {
 
 const CommandRegistration kBoardApprove("board approve", "Make a pending board a node",
                                         DefineBoardApprove);
+const CommandRegistration kBoardSpare("board spare",
+                                      "Let a pending board take over the next node that fails",
+                                      DefineBoardSpare);
 const CommandRegistration kBoardReinstate("board reinstate", "End a device's exclusion, on record",
                                           DefineBoardReinstate);
 

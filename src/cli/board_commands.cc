@@ -1,4 +1,5 @@
 #include <memory>
+#include <set>
 
 #include "admin/board_history.h"
 #include "cli/client_command.h"
@@ -33,8 +34,20 @@ Status PrintBoards(client::StationClient& client) {
                     node.at("state")});
   }
   fmt::print("{}\n", client::FormatTable(rows));
+  rows = {{"SPARE", "STATE", "ID", "CAN REPLACE"}};
+  std::set<std::string> spare_ids;
+  for (const Json& spare : GetMember(boards, "spares")) {
+    const Json& ids = spare.at("coordinators");
+    rows.push_back(
+        {spare.at("serial"), spare.at("is_connected") ? "connected" : "not connected",
+         spare.at("id"),
+         ids.empty() ? "a device" : "a device, or one of the coordinators " + ids.dump()});
+    spare_ids.insert(spare.at("id"));
+  }
+  if (rows.size() > 1) fmt::print("{}\n", client::FormatTable(rows));
   rows = {{"PENDING", "ADDRESS", "ID", "NOTE"}};
   for (const Json& board : boards.at("pending")) {
+    if (spare_ids.contains(board.at("id"))) continue;
     const Json& slot = board.at("excluded_from_device");
     rows.push_back({board.at("serial"), board.at("address"), board.at("id"),
                     slot.is_null() ? "" : "was excluded from slot " + slot.dump()});

@@ -51,6 +51,9 @@ std::string FormatExclusion(const Json& exclusion) {
     rows.push_back({"  Verify:", fmt::format("codedlm evidence verify {} --model MODEL_DIRECTORY",
                                              exclusion.at("path").get<std::string>())});
   }
+  if (GetMember(exclusion, "is_on_probation") == true)
+    rows.push_back(
+        {"  Probation:", "the station uses this board while it has no margin without it"});
   rows.push_back({"  Replace:", exclusion.at("is_replaced")
                                     ? "done, or the board was reinstated"
                                     : exclusion.at("replace_command").get<std::string>()});

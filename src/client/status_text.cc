@@ -33,6 +33,20 @@ std::string FormatMargin(int margin, std::string_view role) {
                      margin < 0 ? "must return" : "may fail");
 }
 
+void AppendRemediationRows(const Json& remediation, std::vector<TableRow>& rows) {
+  if (remediation.is_null()) return;
+  rows.push_back(
+      {"Reserve:", fmt::format("{} after a re-encoding to k = {}; spares: {}, secured: {}",
+                               FormatMargin(remediation.at("device_margin"), "device"),
+                               remediation.at("min_k").dump(), remediation.at("spares").dump(),
+                               remediation.at("secured_spares").dump())});
+  for (std::string label = "By itself:"; const Json& action : remediation.at("actions")) {
+    rows.push_back(
+        {std::exchange(label, ""),
+         fmt::format("{}: {}", FormatUnixTime(action.at("created")), GetText(action, "message"))});
+  }
+}
+
 std::string FormatStationSummary(const Json& status) {
   std::vector<TableRow> rows = {
       {"Health:", FormatCell(status.value("health", status.at("pause_reason")))}};
@@ -43,6 +57,7 @@ std::string FormatStationSummary(const Json& status) {
     rows.push_back({"Margin:", FormatMargin(margin.at("devices"), "device") + ", and " +
                                    FormatMargin(margin.at("coordinators"), "coordinator")});
   }
+  AppendRemediationRows(GetMember(status, "remediation"), rows);
   const Json& code = status.at("code");
   const Json& requests = status.at("requests");
   rows.push_back({"Model:", FormatCell(GetMember(status.at("model"), "name"))});
@@ -84,7 +99,7 @@ std::string FormatDeviceTable(const Json& status) {
         node,
         {node.at("id").dump(), is_unknown ? "awaits a model" : GetText(node, "state"),
          FormatMeasurement(node.at("latency_ms"), "ms"), FormatCell(GetMember(node, "address"))}));
-    if (node.at("state") == "excluded") {
+    if (node.at("state") == "excluded" || node.at("state") == "probation") {
       advice = "\nAn excluded device sent a wrong share: see 'codedlm evidence list'.\n";
     }
   }

@@ -12,6 +12,7 @@
 #include "coordinator/control/log/gated_store.h"
 #include "coordinator/control/log/request_log.h"
 #include "coordinator/health/health_exchange.h"
+#include "coordinator/remediation/remediation_controller.h"
 #include "coordinator_node/changer_options.h"
 #include "coordinator_node/crash_report_files.h"
 #include "coordinator_node/evidence_replicator.h"
@@ -96,6 +97,21 @@ api::ApiOptions MakeApiOptions(const station::CoordinatorConfig& config,
     return store.IsReplaced({.index = id, .generation = generation});
   };
   return options;
+}
+
+coordinator::RemediationController::Options MakeRemediationOptions(
+    const station::CoordinatorConfig& config, const coordinator::ModelChanger& models,
+    const api::ApiServer& api) {
+  return {.code = CreateConfiguredCode(config),
+          .board_failure_timeout = config.board_failure_timeout,
+          .refusal_timeout = config.refusal_timeout,
+          .get_code_limits =
+              [&] {
+                const coordinator::SharedModel model = models.GetCurrentModel();
+                return model ? model->code_limits : coordinator::CodeLimits();
+              },
+          .get_engine_data_shard_count = [&] { return models.GetEngineDataShardCount(); },
+          .plan_takeover = std::bind_front(&api::ApiServer::PlanTakeover, &api)};
 }
 
 Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode& self_check) {
@@ -184,6 +200,8 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
   CODEDLM_ASSIGN_OR_RETURN(const auto api,
                            api::ApiServer::Start(control_loop, *log, std::move(api_options)));
   running_api = api.get();
+  const coordinator::RemediationController remediation(
+      MakeRemediationOptions(config, *models, *api), control_loop, *log);
   spdlog::info("coordinator {} serves the API on port {}", config.id, api->GetPort());
   control_loop.StopOnTerminationSignals();
   control_loop.RunLoop();

@@ -5,6 +5,7 @@
 #include "base/file.h"
 #include "base/physical_memory.h"
 #include "base/random.h"
+#include "coordinator/remediation/code_limits.h"
 #include "model/model_text.h"
 #include "request/completion_request.h"
 #include "request/system_prompt.h"
@@ -53,11 +54,6 @@ Result<std::string> SaveEvidence(const std::filesystem::path& directory, uint32_
   return name;
 }
 
-Result<coding::Code> CreateStationCode(const station::CoordinatorConfig& config) {
-  return coding::Code::Create(config.device_count, config.data_shard_count,
-                              config.max_faulty_count);
-}
-
 Status CheckOperatorTexts(const station::CoordinatorConfig& config, const text::TextCodec& codec) {
   CODEDLM_RETURN_IF_ERROR(request::EncodeSystemPromptPrefix(codec, config.system_prompt)
                               .GetStatus()
@@ -72,15 +68,21 @@ std::filesystem::path GetEvidenceDirectory(const station::CoordinatorConfig& con
   return config.data_directory / "evidence";
 }
 
+coding::Code CreateConfiguredCode(const station::CoordinatorConfig& config) {
+  return *coding::Code::Create(config.device_count, config.data_shard_count,
+                               config.max_faulty_count);
+}
+
+coordinator::MemoryLimits GetMemoryLimits(const station::CoordinatorConfig& config) {
+  return {.coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
+          .coordinator_bytes = config.memory_bytes,
+          .device_bytes = config.device_memory_bytes,
+          .resident_cache_bytes = config.resident_cache_bytes};
+}
+
 Result<coordinator::MemoryPlan> PlanStationMemory(const station::CoordinatorConfig& config,
                                                   const model::ModelConfig& model) {
-  CODEDLM_ASSIGN_OR_RETURN(const coding::Code code, CreateStationCode(config));
-  const coordinator::MemoryLimits limits{
-      .coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
-      .coordinator_bytes = config.memory_bytes,
-      .device_bytes = config.device_memory_bytes,
-      .resident_cache_bytes = config.resident_cache_bytes};
-  return coordinator::MakeMemoryPlan(model, code, limits);
+  return coordinator::MakeMemoryPlan(model, CreateConfiguredCode(config), GetMemoryLimits(config));
 }
 
 Status CheckProposedConfig(std::string_view text, const coordinator::ServedModel* served) {
@@ -99,16 +101,19 @@ Status CheckProposedConfig(std::string_view text, const coordinator::ServedModel
 }
 
 Result<coordinator::EngineOptions> LoadEngineOptions(const station::CoordinatorConfig& config,
-                                                     const coordinator::ModelLocation& location) {
+                                                     const coordinator::ModelLocation& location,
+                                                     uint32_t data_shard_count) {
   CODEDLM_ASSIGN_OR_RETURN(
       const model::Model model,
       model::Model::Open(location.model_directory, location.cache_directory / "embeddings"));
   CODEDLM_ASSIGN_OR_RETURN(const text::TextCodec codec, model::LoadTextCodec(model));
   CODEDLM_RETURN_IF_ERROR(CheckOperatorTexts(config, codec));
-  CODEDLM_ASSIGN_OR_RETURN(const coding::Code code, CreateStationCode(config));
+  const coding::Code code = coordinator::LowerCode(CreateConfiguredCode(config), data_shard_count);
   CODEDLM_ASSIGN_OR_RETURN(const coordinator::MemoryPlan plan,
-                           PlanStationMemory(config, model.GetConfig()));
-  const std::filesystem::path key_path = location.GetWeightKeyPath();
+                           MakeMemoryPlan(model.GetConfig(), code, GetMemoryLimits(config)));
+  // Each start loads the configured code first, so its keys must outlast a re-encoding.
+  std::filesystem::path key_path = location.GetWeightKeyPath();
+  if (data_shard_count != config.data_shard_count) key_path += "-reencoded";
   CODEDLM_ASSIGN_OR_RETURN(
       auto shared_prefixes,
       request::EncodeSharedPrefixes(codec, config.system_prompt, config.shared_prefixes,

@@ -16,6 +16,9 @@ namespace codedlm::coordinator_node {
 
 std::filesystem::path GetEvidenceDirectory(const station::CoordinatorConfig& config);
 
+coding::Code CreateConfiguredCode(const station::CoordinatorConfig& config);
+coordinator::MemoryLimits GetMemoryLimits(const station::CoordinatorConfig& config);
+// For the configured code.
 Result<coordinator::MemoryPlan> PlanStationMemory(const station::CoordinatorConfig& config,
                                                   const model::ModelConfig& model);
 
@@ -24,9 +27,10 @@ Result<coordinator::MemoryPlan> PlanStationMemory(const station::CoordinatorConf
 Status CheckProposedConfig(std::string_view text, const coordinator::ServedModel* served);
 
 // Opens the model. Loads its secret weight keys from the cache directory, or derives them, which
-// reads and checks the whole model.
+// reads and checks the whole model. `data_shard_count` is at most the configured k.
 Result<coordinator::EngineOptions> LoadEngineOptions(const station::CoordinatorConfig& config,
-                                                     const coordinator::ModelLocation& location);
+                                                     const coordinator::ModelLocation& location,
+                                                     uint32_t data_shard_count);
 
 store::EtcdOptions MakeEtcdOptions(const station::CoordinatorConfig& config);
 

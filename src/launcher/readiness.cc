@@ -32,7 +32,7 @@ std::string DescribeMissingDevices(const std::string& body) {
   size_t total_shard_count = 0;
   for (const nlohmann::json& device : devices) {
     const std::string state = device.value("state", "");
-    if (state == "ready" || state == "excluded") ++ready_count;
+    if (state == "ready" || state == "excluded" || state == "probation") ++ready_count;
     loaded_shard_count += device.value("loaded_shards", size_t{0});
     total_shard_count += device.value("total_shards", size_t{0});
   }

@@ -86,6 +86,7 @@ struct CoordinatorConfig {
   uint32_t max_queued_requests = 1000;
   std::chrono::seconds refusal_timeout{120};
   std::chrono::seconds request_retention{24 * 3600};
+  std::chrono::seconds board_failure_timeout{600};
   std::filesystem::path etcd_executable = "etcd";  // A name without a slash is searched in PATH.
 
   // The station belongs to a cooperative if the first of these files exists

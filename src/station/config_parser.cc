@@ -96,6 +96,7 @@ void ReadLimitKeys(TomlReader& reader, CoordinatorConfig& config) {
   reader.ReadInteger("max_queued_requests", config.max_queued_requests, 1, 100'000);
   ReadSeconds(reader, "refusal_timeout_seconds", config.refusal_timeout);
   ReadSeconds(reader, "request_retention_seconds", config.request_retention);
+  ReadSeconds(reader, "board_failure_timeout_seconds", config.board_failure_timeout);
 }
 
 // Configurations of the first release may name these tuning keys, which have no effect now.

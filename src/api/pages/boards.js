@@ -1,4 +1,4 @@
-// The administrator's section of the station page: approves pending boards and reinstates excluded ones.
+// The administrator's section of the station page: approves pending boards, keeps spares and reinstates excluded boards.
 
 import {ApiError, sleep} from "./client.js";
 import {createElement, getElement} from "./page.js";
@@ -12,15 +12,28 @@ const selectedDevices = new Map();
 const reasonInputs = new Map(); // By the pending board's id, so that a redrawn form keeps the text.
 let latestRefreshId = 0;
 
-async function postAdmission(client, path, body) {
+// Shows the text that `change` returns, or its error.
+async function changeBoards(client, change) {
   try {
-    const [{node, serial}] = (await client.sendCommand(path, {method: "POST", body})).admissions;
-    const textContent = `${serial ? `Board ${serial}` : "The board"} is now ${node}.`;
-    Object.assign(resultLine, {className: "note", textContent});
+    Object.assign(resultLine, {className: "note", textContent: await change()});
   } catch (error) {
     Object.assign(resultLine, {className: "note error", textContent: error.message});
   }
   await refreshBoards(client);
+}
+
+function postAdmission(client, path, body) {
+  return changeBoards(client, async () => {
+    const [{node, serial}] = (await client.sendCommand(path, {method: "POST", body})).admissions;
+    return `${serial ? `Board ${serial}` : "The board"} is now ${node}.`;
+  });
+}
+
+function changeSpare(client, {id, serial}, method) {
+  return changeBoards(client, async () => {
+    await client.sendCommand(`/v1/boards/${id}/spare`, {method});
+    return `Board ${serial} is ${method === "POST" ? "now" : "no longer"} a spare.`;
+  });
 }
 
 function createForm(title, buttonText, submit, ...children) {
@@ -54,12 +67,14 @@ function createApprovalForm(client, board, devices) {
   const createWarning = (text) => createElement("p", {className: "note error"}, text);
   const submit = async () => {
     const {id, state, generation} = devices[slot.value];
-    const isServing = state === "ready" || state === "rebuilding";
+    const isServing = state !== "unavailable" && state !== "excluded";
     if (isServing && !confirm(`Board ${id} is ${state}. Revoke it, and give its slot to ${board.serial}?`)) return;
     const expected = {expected_generation: generation, expected_state: state};
     await postAdmission(client, path, {device: id, reason: reason?.value, ...expected});
   };
-  return createForm(
+  const keepAsSpare = () => changeSpare(client, board, "POST");
+  const spareButton = createElement("button", {type: "button", className: "quiet", onclick: keepAsSpare}, "Keep as a spare");
+  const form = createForm(
     `Serial number ${board.serial}`,
     "Approve",
     submit,
@@ -69,6 +84,15 @@ function createApprovalForm(client, board, devices) {
     slot,
     reason,
   );
+  if (!reason) form.append(spareButton);
+  return form;
+}
+
+function createSpareForm(client, spare) {
+  const role = spare.coordinators.length > 0 ? "a device or a coordinator" : "a device";
+  const text = spare.is_connected ? `It can replace ${role}.` : "It is not connected.";
+  const note = createElement("p", {className: spare.is_connected ? "note" : "note error"}, text);
+  return createForm(`Spare ${spare.serial}`, "Withdraw", () => changeSpare(client, spare, "DELETE"), note);
 }
 
 function createReinstatementForm(client, {id, serial}) {
@@ -80,7 +104,7 @@ function createReinstatementForm(client, {id, serial}) {
 // The children of the section, by the data that they show. An unchanged form keeps its input and focus.
 let shownElements = new Map();
 
-function showBoards(client, {nodes, pending}) {
+function showBoards(client, {nodes, pending, spares = []}) {
   const elements = new Map();
   const addElement = (data, create) => {
     const key = JSON.stringify(data);
@@ -88,12 +112,16 @@ function showBoards(client, {nodes, pending}) {
   };
   const addHeading = (text) => addElement(text, () => createElement("h2", {}, text));
   const devices = nodes.filter(({role}) => role === "device");
-  for (const board of pending) {
+  for (const board of pending.filter(({id}) => !spares.some((spare) => spare.id === id))) {
     addHeading("Pending boards");
     board.hasDuplicateSerial = pending.filter(({serial}) => serial === board.serial).length > 1;
     addElement([board, devices], () => createApprovalForm(client, board, devices));
   }
-  for (const device of devices.filter(({state}) => state === "excluded")) {
+  for (const spare of spares) {
+    addHeading("Spares");
+    addElement(spare, () => createSpareForm(client, spare));
+  }
+  for (const device of devices.filter(({state}) => state === "excluded" || state === "probation")) {
     addHeading("Excluded boards");
     addElement(device, () => createReinstatementForm(client, device));
   }

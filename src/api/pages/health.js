@@ -15,12 +15,13 @@ export function createReasonItems(reasons) {
   return reasons.map(({message}) => createElement("li", {}, message));
 }
 
+export function describeRoleMargin(margin, role) {
+  const count = Math.abs(margin);
+  return `${count} more ${role}${count === 1 ? "" : "s"} ${margin < 0 ? "must return" : "may fail"}`;
+}
+
 export function describeMargin({devices, coordinators}) {
-  const describeRole = (margin, role) => {
-    const count = Math.abs(margin);
-    return `${count} more ${role}${count === 1 ? "" : "s"} ${margin < 0 ? "must return" : "may fail"}`;
-  };
-  return `${describeRole(devices, "board")}, and ${describeRole(coordinators, "coordinator")}.`;
+  return `${describeRoleMargin(devices, "board")}, and ${describeRoleMargin(coordinators, "coordinator")}.`;
 }
 
 // Returns an empty string for a node that is in contact now.

@@ -1,7 +1,7 @@
 import {watchBoards} from "./boards.js";
 import {ApiError, sleep} from "./client.js";
 import {drawIdentifier} from "./conversation.js";
-import {createReasonItems, describeLastContact, describeMargin, showSummary} from "./health.js";
+import {createReasonItems, describeLastContact, describeMargin, describeRoleMargin, showSummary} from "./health.js";
 import {createElement, getElement, signIn} from "./page.js";
 import {createPlot} from "./plot.js";
 
@@ -75,7 +75,8 @@ function createExclusionCard(status, exclusion) {
       errorLine.textContent = `Cannot download the evidence: ${error.message}`;
     });
   const time = new Date(exclusion.created * 1000).toLocaleString();
-  const outcome = exclusion.is_replaced ? "replaced or reinstated since" : "swap this board";
+  const advice = exclusion.is_on_probation ? "on probation; swap this board" : "swap this board";
+  const outcome = exclusion.is_replaced ? "replaced or reinstated since" : advice;
   return createElement(
     "div",
     {className: "exclusion card stack"},
@@ -88,6 +89,16 @@ function createExclusionCard(status, exclusion) {
   );
 }
 
+function showRemediation({min_k: minK, device_margin: margin, spares, secured_spares: securedSpares, actions}) {
+  getElement("reserve").textContent =
+    `After a re-encoding to k = ${minK}, ${describeRoleMargin(margin, "board")}. ` +
+    `Spares: ${spares}, secured: ${securedSpares}.`;
+  const items = actions.map(({created, message}) =>
+    createElement("li", {}, `${new Date(created * 1000).toLocaleString()}: the station ${message}.`),
+  );
+  getElement("actions").replaceChildren(...items.reverse());
+}
+
 function showStatus(status) {
   const {n, k, f} = status.code;
   const readyCount = status.devices.filter(({state}) => state === "ready").length;
@@ -98,6 +109,8 @@ function showStatus(status) {
       `Model ${status.model.name}, k = ${k}, f = ${f}.`,
   );
   getElement("reasons").replaceChildren(...createReasonItems(status.health_reasons));
+  // During an upgrade, the page can fail over to a coordinator of version 0.4.0, which lacks this member.
+  if (status.remediation) showRemediation(status.remediation);
   getElement("fleet-link").hidden = status.peers.length === 0;
   const namedNodes = new Set(status.health_reasons.map(({node}) => node));
   for (const [role, createCard] of [["devices", createDeviceCard], ["coordinators", createCoordinatorCard]]) {

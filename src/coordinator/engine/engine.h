@@ -17,6 +17,7 @@
 #include "coordinator/engine/weight_key_monitor.h"
 #include "coordinator/generator/generator.h"
 #include "coordinator/provisioning/shard_server.h"
+#include "coordinator/rounds/probation_tester.h"
 #include "protocol/frames.h"
 #include "station/defaults/config_defaults.h"
 
@@ -128,6 +129,7 @@ class Engine final : public Generator, private DeviceObserver {
   CoordinatorLinks peers_;
   ShardServer shard_server_;
   Accuser accuser_;
+  ProbationTester tester_{devices_, options_.model.GetConfig(), options_.weight_keys};
   BlockCache cache_;
   RoundRunner runner_;
   SessionTable sessions_;

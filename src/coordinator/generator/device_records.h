@@ -30,12 +30,17 @@ struct SlotRecord {
     return !approved_key_fingerprint.empty() && key_fingerprint != approved_key_fingerprint;
   }
 
+  // A certificate gets one probation, and none after the administrator has reinstated it.
+  bool IsProbationCandidate() const { return is_excluded && reinstatement_count == 0; }
+
   uint32_t generation = 0;  // Devices of a lower generation are revoked.
   bool is_excluded = false;
   // By how much reinstatements have raised `generation` above that of the device's certificate.
   uint32_t reinstatement_count = 0;
   // Of the board whose approval issued the present certificate. Empty if no approval did.
   std::string approved_key_fingerprint;
+  // The station itself has reinstated the device, which has not been excluded since.
+  bool is_on_probation = false;
   bool operator==(const SlotRecord&) const = default;
 };
 
@@ -47,7 +52,8 @@ struct Accusation {
   std::string summary;             // One line that names the round.
 };
 
-enum class DeviceState { kUnavailable, kRebuilding, kReady, kExcluded };
+// A device on probation is kProbation while rounds use it, and otherwise kExcluded.
+enum class DeviceState { kUnavailable, kRebuilding, kReady, kExcluded, kProbation };
 
 // One device as this coordinator sees it.
 struct DeviceReport {
@@ -62,6 +68,8 @@ struct DeviceReport {
   // These two are empty until the device first connects to this process.
   std::string address;
   std::optional<Duration> silence_time;  // Since its last message.
+  // Set if that generation is excluded, and has passed its latest known-answer test.
+  std::optional<uint32_t> tested_generation;
 };
 
 }  // namespace codedlm::coordinator

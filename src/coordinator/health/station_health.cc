@@ -72,6 +72,9 @@ void CheckCoordinatorState(const CoordinatorReport& report, const NodeReasons& n
 void CheckDeviceState(const DeviceReport& report, uint32_t shard_count, const NodeReasons& node) {
   if (report.state == DeviceState::kExcluded) {
     node.AddReason("device_excluded", "is excluded because it sent a wrong share");
+  } else if (report.state == DeviceState::kProbation) {
+    node.AddReason("device_probation",
+                   "has sent a wrong share, and serves on probation because the station needs it");
   } else if (report.state == DeviceState::kUnavailable) {
     // There is a round trip only while the device answers pings.
     node.AddReason("node_down", report.round_trip ? "answers, but is not usable; check its version"
@@ -101,6 +104,10 @@ void CheckRoundTrips(const StationStatus& status, StationHealth& health) {
   }
 }
 
+uint32_t GetDataShardCount(const StationStatus& status, const coding::Code& code) {
+  return status.maintenance.GetDataShardCount(code.GetDeviceCount(), code.GetDataShardCount());
+}
+
 // A device that lacks only cache blocks serves weight rounds, and its blocks can be recomputed.
 int32_t ComputeDeviceMargin(const StationStatus& status, const coding::Code& code) {
   int32_t serving_count = 0;
@@ -108,12 +115,16 @@ int32_t ComputeDeviceMargin(const StationStatus& status, const coding::Code& cod
   for (uint32_t slot = 0; slot < status.devices.size(); ++slot) {
     const DeviceReport& device = status.devices[slot];
     if (device.state == DeviceState::kExcluded) excluded_slots |= coding::MakeSlotMask(slot);
-    if (device.state == DeviceState::kReady || (device.state == DeviceState::kRebuilding &&
-                                                device.loaded_shard_count == status.shard_count)) {
+    if (device.state == DeviceState::kReady || device.state == DeviceState::kProbation ||
+        (device.state == DeviceState::kRebuilding &&
+         device.loaded_shard_count == status.shard_count)) {
       ++serving_count;
     }
   }
-  return serving_count - static_cast<int32_t>(code.GetQuorumSize(excluded_slots));
+  if (std::ranges::count(status.devices, DeviceState::kProbation, &DeviceReport::state) > 0)
+    excluded_slots = 0;
+  const uint32_t liar_count = code.GetQuorumSize(excluded_slots) - code.GetDataShardCount();
+  return serving_count - static_cast<int32_t>(GetDataShardCount(status, code) + liar_count);
 }
 
 uint32_t CountWorkingVoters(const StationStatus& status) {
@@ -215,6 +226,19 @@ void CheckClusterVersion(const StationStatus& status, StationHealth& health) {
       {"maintenance", "", "requests with a format or tools wait until the upgrade is finished"});
 }
 
+void CheckCode(const StationStatus& status, const coding::Code& code, StationHealth& health) {
+  const uint32_t count = GetDataShardCount(status, code);
+  if (status.maintenance.is_reencoding) {
+    health.reasons.push_back({"reencoding", "", kReencodingReason});
+  } else if (count != code.GetDataShardCount()) {
+    health.reasons.push_back(
+        {"code_reduced", "",
+         fmt::format("the station has lowered k from {} to {} for lack of devices, so it is "
+                     "slower and holds fewer sessions",
+                     code.GetDataShardCount(), count)});
+  }
+}
+
 }  // namespace
 
 StationHealth AssessHealth(const StationStatus& status, const coding::Code& code,
@@ -248,6 +272,7 @@ StationHealth AssessHealth(const StationStatus& status, const coding::Code& code
     health.reasons.push_back({"maintenance", "", "the station is changing its model"});
   }
   CheckClusterVersion(status, health);
+  CheckCode(status, code, health);
   CheckNodes(status, station_reason, health);
   if (!health.reasons.empty()) {
     health.level = is_paused ? HealthLevel::kPaused : HealthLevel::kDegraded;

@@ -35,7 +35,7 @@ struct StationHealth {
   std::vector<int64_t> certificate_expiry_times;
 };
 
-// `shared_board_count` boards run both a coordinator and a device.
+// `code` is the configured one. `shared_board_count` boards run both a coordinator and a device.
 StationHealth AssessHealth(const StationStatus& status, const coding::Code& code,
                            uint32_t shared_board_count = 0);
 

@@ -51,6 +51,18 @@ TEST_F(StationHealthTest, VoterWithAFullDiskLeavesNoCoordinatorMargin) {
   EXPECT_EQ(GetHealth().coordinator_margin, 0);
 }
 
+TEST_F(StationHealthTest, MarginFollowsProbationAndALowerK) {
+  SetDeviceStates(0, 1, DeviceState::kExcluded);
+  SetDeviceStates(1, 1, DeviceState::kProbation);
+  EXPECT_EQ(GetHealth().device_margin, 3);
+  status_.maintenance.code_changes = {{14, 8, 8, 6}};
+  ExpectHealth(HealthLevel::kDegraded,
+               {"code_reduced:", "device_excluded:device-0", "device_probation:device-1"});
+  EXPECT_EQ(GetHealth().device_margin, 5);
+  status_.maintenance.code_changes = {{12, 8, 8, 6}};  // For another configuration.
+  EXPECT_EQ(GetHealth().device_margin, 3);
+}
+
 TEST_F(StationHealthTest, OnlyTheFirstFExclusionsCostNoMargin) {
   SetDeviceStates(0, 2, DeviceState::kExcluded);
   ExpectHealth(HealthLevel::kDegraded, {"device_excluded:device-0", "device_excluded:device-1"});

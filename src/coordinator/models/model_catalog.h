@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/digest.h"
+#include "coordinator/remediation/code_limits.h"
 #include "model/model_config.h"
 #include "text/text_codec.h"
 
@@ -18,7 +19,9 @@ struct ServedModel {
   // Returns an error, with the numbers, if a session of `token_count` tokens (the prompt and the
   // longest answer) can never fit in memory. May be empty for a former model.
   std::function<Status(uint32_t token_count)> check_memory_fit;
-  model::ModelConfig config;  // Unset for a former model.
+  // These two are unset for a former model.
+  model::ModelConfig config;
+  CodeLimits code_limits;
 };
 
 using SharedModel = std::shared_ptr<const ServedModel>;

@@ -56,7 +56,8 @@ ModelChanger::ModelChanger(Options options, EventLoop& loop, TaskRunner& disk, T
     : options_(std::move(options)),
       disk_(disk),
       log_(log),
-      preparer_(loop, disk, options_.library, options_.load_model),
+      data_shard_count_(options_.data_shard_count),
+      preparer_(loop, disk, options_.library, std::bind_front(&ModelChanger::LoadModel, this)),
       text_bundles_(
           loop, peers, disk, options_.library,
           [this](const SharedModel& model) { known_models_.emplace(model->digest, model); }),
@@ -67,7 +68,7 @@ ModelChanger::ModelChanger(Options options, EventLoop& loop, TaskRunner& disk, T
 Status ModelChanger::StartCurrentModel(RequestLog::StatusCallback on_deferred_error) {
   if (const std::optional<ModelLocation> location = options_.library.FindCurrentModel()) {
     spdlog::info("loading the model in {}", location->model_directory.string());
-    Status status = StartEngine(options_.load_model(*location));
+    Status status = StartEngine(LoadModel(*location));
     if (status.IsOk()) {
       const Status saved = options_.library.SetLoadedOptions(options_.load_options);
       if (!saved.IsOk()) spdlog::warn("{}", saved.GetMessage());
@@ -159,12 +160,25 @@ bool ModelChanger::ResolveDeferredError(const MaintenanceRecord& record) {
   return HasDeferredError();
 }
 
+Result<LoadedModel> ModelChanger::LoadModel(const ModelLocation& location) const {
+  return options_.load_model(location, data_shard_count_);
+}
+
+bool ModelChanger::HasOutdatedCode() const {
+  return engine_model_ && engine_data_shard_count_ != data_shard_count_;
+}
+
 void ModelChanger::RunTick() {
   text_bundles_.RunTick(known_models_, exchange_.GetCoordinatorProgress(),
                         [this] { return ListUsedDigests(); });
   const std::optional<MaintenanceRecord> record = log_.GetMaintenanceRecord();
   if (!record || is_replacing_engine_) return;
   if (ResolveDeferredError(*record)) return;
+  data_shard_count_ = record->GetDataShardCount(options_.device_count, options_.data_shard_count);
+  if (HasOutdatedCode()) {
+    spdlog::info("switching to k = {}", data_shard_count_.load());
+    return ReplaceEngine(GetEngineDigest());
+  }
   const Digest station_digest = FindStationDigest(*record);
   const SharedModel prepared = preparer_.GetPreparedModel();
   UpdateModelConfirmation(station_digest);
@@ -172,7 +186,7 @@ void ModelChanger::RunTick() {
     known_models_[station_digest] = current_model_ = prepared;
     if (GetEngineDigest() == station_digest ? preparer_.TakeRepairFlag()
                                             : !HasActiveRequest(GetEngineDigest())) {
-      return ReplaceEngine(station_digest);
+      return SwitchModel(station_digest);
     }
     if (record->model_digest == GetEngineDigest()) RecordInstalledModel(station_digest);
   }
@@ -223,7 +237,7 @@ Digest ModelChanger::FindStationDigest(const MaintenanceRecord& record) const {
       return report.model_digest;
     }
   }
-  return kNoModel;
+  return current_model_ ? current_model_->digest : kNoModel;
 }
 
 bool ModelChanger::HasActiveRequest(const Digest& digest) const {
@@ -255,20 +269,24 @@ void ModelChanger::AdvanceRecord(const MaintenanceRecord& record) {
       guard_.WrapCallback([this](const Status&) { is_updating_record_ = false; }));
 }
 
-// Two engines would not fit in memory, so the former one ends before the next model is loaded.
-void ModelChanger::ReplaceEngine(const Digest& digest) {
+void ModelChanger::SwitchModel(const Digest& digest) {
   spdlog::info("switching to model {}", FormatModelFingerprint(digest));
+  preparer_.TakeRepairFlag();
+  RecordInstalledModel(digest);
+  ReplaceEngine(digest);
+}
+
+// Two engines would not fit in memory, so the former one ends before the next model is loaded.
+void ModelChanger::ReplaceEngine(Digest digest) {
   is_replacing_engine_ = true;
   engine_model_.reset();
   options_.stop_engine();
-  options_.set_model_confirmed(true);
-  preparer_.TakeRepairFlag();
+  options_.set_model_confirmed(false);  // The record can change while the model is loading.
   log_.SetGeneratorModel(kNoModel, {}, {});
-  RecordInstalledModel(digest);
   auto load_model = [this, digest]() -> Result<LoadedModel> {
     const std::optional<ModelLocation> location = options_.library.FindModel(digest);
     if (!location) return MakeError(StatusCode::kNotFound, "its file has been deleted");
-    return options_.load_model(*location);
+    return LoadModel(*location);
   };
   RunDiskTask(disk_, load_model, guard_.WrapCallback([this](const Result<LoadedModel>& loaded) {
     is_replacing_engine_ = false;
@@ -281,6 +299,7 @@ Status ModelChanger::StartEngine(const Result<LoadedModel>& loaded) {
   CODEDLM_RETURN_IF_ERROR(loaded->start_engine());
   log_.SetGeneratorModel(loaded->model->digest, loaded->capacity, loaded->namer);
   has_engine_file_ = true;
+  engine_data_shard_count_ = loaded->data_shard_count;
   known_models_[loaded->model->digest] = engine_model_ = current_model_ = loaded->model;
   return {};
 }

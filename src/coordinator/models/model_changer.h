@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <vector>
 
@@ -15,14 +16,19 @@ namespace codedlm::coordinator {
 //    A failure on any coordinator prevents that until the next installation.
 // 3. A coordinator replaces its engine when no active request has the engine's model.
 //
+// It also replaces the engine, at once, if the record has another k.
+//
 // Each step follows from the store and the disk alone, so it continues after any restart.
 class ModelChanger final : public ModelCatalog {
  public:
   struct Options {
     ModelLibrary library;
-    ModelLoader load_model;
+    uint32_t device_count = 0;      // The configured n.
+    uint32_t data_shard_count = 0;  // The configured k.
+    // As a ModelLoader, for the given k.
+    std::function<Result<LoadedModel>(const ModelLocation&, uint32_t data_shard_count)> load_model;
     std::function<void()> stop_engine;
-    // Whether the store permits the devices to hold the engine's model. False at first.
+    // Whether the store permits the devices to hold the engine's model and k. False at first.
     std::function<void(bool)> set_model_confirmed;
     std::string load_options;  // Identifies the configuration for which `load_model` can fail.
   };
@@ -42,6 +48,9 @@ class ModelChanger final : public ModelCatalog {
   SharedModel FindModel(const Digest& digest) const override;
   Status DescribeMissingModel(const Digest& digest) const override;
 
+  // Returns 0 while there is no engine.
+  uint32_t GetEngineDataShardCount() const { return engine_model_ ? engine_data_shard_count_ : 0; }
+
   ModelPreparer& GetPreparer() { return preparer_; }
   // By coordinator id.
   std::vector<proto::ModelProgress> ListProgress(const StationStatus& status) const;
@@ -51,13 +60,16 @@ class ModelChanger final : public ModelCatalog {
  private:
   bool ResolveDeferredError(const MaintenanceRecord& record);
   void RunTick();
+  Result<LoadedModel> LoadModel(const ModelLocation& location) const;
+  bool HasOutdatedCode() const;
   Digest GetEngineDigest() const { return engine_model_ ? engine_model_->digest : kNoModel; }
   Digest FindStationDigest(const MaintenanceRecord& record) const;
   bool HasActiveRequest(const Digest& digest) const;
   void UpdateModelConfirmation(const Digest& station_digest);
   bool NeedsStationModel(const MaintenanceRecord& record, const Digest& station_digest) const;
   void AdvanceRecord(const MaintenanceRecord& record);
-  void ReplaceEngine(const Digest& digest);
+  void SwitchModel(const Digest& digest);
+  void ReplaceEngine(Digest digest);
   Status StartEngine(const Result<LoadedModel>& loaded);
   void RecordInstalledModel(const Digest& digest);
   std::set<Digest> ListUsedDigests() const;
@@ -66,6 +78,8 @@ class ModelChanger final : public ModelCatalog {
   const Options options_;
   TaskRunner& disk_;
   RequestLog& log_;
+  std::atomic<uint32_t> data_shard_count_;  // The record's k, which the disk's worker reads.
+  uint32_t engine_data_shard_count_ = 0;
   ModelPreparer preparer_;
   TextBundleReplicator text_bundles_;
   ModelExchange exchange_;

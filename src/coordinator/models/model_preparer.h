@@ -17,6 +17,7 @@ struct LoadedModel {
   SharedModel model;
   CacheCapacity capacity;
   BlockNamer namer;
+  uint32_t data_shard_count = 0;
   std::function<Status()> start_engine;  // Call it at most once, on the loop.
 };
 

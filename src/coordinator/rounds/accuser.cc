@@ -24,7 +24,7 @@ Accuser::Accuser(EventLoop& loop, DevicePool& devices, EvidenceWriter write_evid
 bool Accuser::NeedsEvidence(const coding::AccusedDevice& device) const {
   const Attempt& attempt = attempts_[device.slot];
   return device.generation == devices_.GetGeneration(device.slot) &&
-         !coding::HasSlot(devices_.GetExcludedSlots(), device.slot) &&
+         !devices_.IsExcluded(device.slot) &&
          (device.generation > attempt.generation || devices_.GetTick() >= attempt.retry_tick);
 }
 

@@ -15,6 +15,9 @@ namespace {
 constexpr uint64_t kPingTimeoutTicks = ConvertToTicks(std::chrono::seconds(3));
 constexpr uint64_t kMaxSuspensionTicks = 16 * kPingTimeoutTicks;
 constexpr uint64_t kSettleTicks = ConvertToTicks(std::chrono::seconds(2));
+// The other devices must have had a margin for this long. A larger quorum can cost cache blocks, so
+// a flapping device must not keep raising it.
+constexpr uint64_t kProbationHoldTicks = ConvertToTicks(std::chrono::seconds(60));
 constexpr int kMaxWitnessRecordCount = 32;
 constexpr size_t kCongestedQueueBytes = 16 << 20;
 constexpr Duration kMaxSwitchRoundTrip = std::chrono::microseconds(750);
@@ -42,7 +45,12 @@ DevicePool::DevicePool(const EventLoop& loop, Transport& transport, const model:
 void DevicePool::SetSlotRecords(const std::vector<SlotRecord>& records) {
   CODEDLM_CHECK(records.size() == slots_.size());
   has_records_ = true;
-  for (uint32_t slot = 0; slot < slots_.size(); ++slot) slots_[slot].record = records[slot];
+  convicted_slots_ = 0;
+  for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
+    slots_[slot].record = records[slot];
+    if (records[slot].is_excluded || records[slot].is_on_probation)
+      convicted_slots_ |= coding::MakeSlotMask(slot);
+  }
   coding::ForEachSlot(connected_slots_, [&](uint32_t slot) {
     const Device& device = devices_[slot];
     if (records[slot].IsRevoked(device.certificate_generation, device.key_fingerprint) ||
@@ -60,13 +68,37 @@ void DevicePool::HandleTick() {
   round_trips_.RecordPing(tick_, loop_.GetTime());
   round_trip_ = round_trips_.FindMedian();
   const coding::SlotMask slots = SelectUncongestedSlots(connected_slots_);
-  SendMessage(slots & ~excluded_slots_, message);
-  coding::ForEachSlot(slots & excluded_slots_, [&](uint32_t slot) {
-    message.mutable_ping()->set_is_excluded(devices_[slot].generation ==
-                                            slots_[slot].record.generation);
+  SendMessage(slots & ~convicted_slots_, message);
+  coding::ForEachSlot(slots & convicted_slots_, [&](uint32_t slot) {
+    message.mutable_ping()->set_is_excluded(IsExcluded(slot) && devices_[slot].generation ==
+                                                                    slots_[slot].record.generation);
     SendMessage(coding::MakeSlotMask(slot), message);
   });
   UpdateAvailability();
+  for (DeviceObserver* observer : observers_) observer->OnPingsSent();
+}
+
+bool DevicePool::IsResponsive(uint32_t slot) const {
+  const Device& device = devices_[slot];
+  return coding::HasSlot(connected_slots_, slot) && device.has_hello &&
+         device.generation == slots_[slot].record.generation &&
+         tick_ - device.answered_tick < kPingTimeoutTicks;
+}
+
+// Up to f exclusions each lower the quorum by one, which is all that a probation would add.
+bool DevicePool::MayGetProbation(uint32_t slot) const {
+  return slots_[slot].record.IsProbationCandidate() &&
+         coding::CountSlots(convicted_slots_) > code_.GetMaxFaultyCount();
+}
+
+coding::SlotMask DevicePool::FindTestableSlots() const {
+  if (coding::CountSlots(ready_slots_) > GetQuorumSize()) return 0;
+  coding::SlotMask slots = 0;
+  coding::ForEachSlot(convicted_slots_, [&](uint32_t slot) {
+    if (MayGetProbation(slot) && IsResponsive(slot) && devices_[slot].status.has_all_shards())
+      slots |= coding::MakeSlotMask(slot);
+  });
+  return slots;
 }
 
 Duration DevicePool::GetExcessRoundTrip() const {
@@ -125,24 +157,29 @@ coding::SlotMask DevicePool::GetSynchronizedSlots(uint64_t tick) const {
 
 DeviceReport DevicePool::MakeReport(uint32_t slot) const {
   const Device& device = devices_[slot];
-  DeviceReport report{.address = device.address};
+  DeviceReport report{.state = GetDeviceState(slot), .address = device.address};
+  if (device.has_passed_test) report.tested_generation = device.generation;
   if (device.message_tick) report.silence_time = (tick_ - *device.message_tick) * kTickPeriod;
   if (coding::HasSlot(connected_slots_, slot) && tick_ - device.answered_tick < kPingTimeoutTicks) {
     report.board = protocol::DecodeBoardReadings(device.status.board());
     report.round_trip = round_trips_.GetMinimum(slot);
   }
+  if (report.state != DeviceState::kUnavailable && report.state != DeviceState::kExcluded)
+    report.loaded_shard_count = device.status.loaded_shard_count();
+  return report;
+}
+
+DeviceState DevicePool::GetDeviceState(uint32_t slot) const {
+  const Device& device = devices_[slot];
+  const bool is_usable = coding::HasSlot(usable_slots_, slot);
+  if (coding::HasSlot(convicted_slots_, slot))
+    return is_usable ? DeviceState::kProbation : DeviceState::kExcluded;
   // Such a device answers pings, but will never load its shards for this coordinator.
   const bool has_other_protocol = !device.status.has_all_shards() &&
                                   device.status.protocol_version() != protocol::kProtocolVersion;
-  if (coding::HasSlot(excluded_slots_, slot)) {
-    report.state = DeviceState::kExcluded;
-  } else if (coding::HasSlot(usable_slots_, slot) && tick_ >= device.suspension_end_tick &&
-             !has_other_protocol) {
-    report.state =
-        coding::HasSlot(ready_slots_, slot) ? DeviceState::kReady : DeviceState::kRebuilding;
-    report.loaded_shard_count = device.status.loaded_shard_count();
-  }
-  return report;
+  if (!is_usable || tick_ < device.suspension_end_tick || has_other_protocol)
+    return DeviceState::kUnavailable;
+  return coding::HasSlot(ready_slots_, slot) ? DeviceState::kReady : DeviceState::kRebuilding;
 }
 
 bool DevicePool::IsPeerAllowed(const PeerIdentity& peer) {
@@ -199,10 +236,14 @@ void DevicePool::OnFrame(uint32_t slot, Frame frame) {
     device.answered_tick = std::clamp(device.status.ping_sequence(), device.answered_tick, tick_);
     round_trips_.RecordReply(slot, device.status.ping_sequence(), loop_.GetTime());
     UpdateAvailability();
-  } else if (!is_excluded || message.has_witness_reply()) {
+  } else if (!is_excluded || message.has_witness_reply() ||
+             (message.has_shard_request() && MayGetProbation(slot))) {
     for (DeviceObserver* observer : observers_) {
       observer->OnDeviceMessage(slot, message, frame.payload);
     }
+  } else if (message.has_reply()) {
+    for (DeviceObserver* observer : observers_)
+      observer->OnExcludedDeviceReply(slot, message.reply().round_id(), frame.payload);
   }
 }
 
@@ -218,22 +259,30 @@ void DevicePool::ReportReplacement(uint32_t slot) {
   }
 }
 
+bool DevicePool::UpdateProbation(coding::SlotMask other_ready_slots,
+                                 coding::SlotMask probation_slots) {
+  if (coding::CountSlots(other_ready_slots) <= code_.GetQuorumSize(convicted_slots_))
+    probation_end_tick_ = tick_ + kProbationHoldTicks;
+  return tick_ < probation_end_tick_ &&
+         coding::CountSlots(probation_slots) > code_.GetMaxFaultyCount();
+}
+
 void DevicePool::UpdateAvailability() {
   coding::SlotMask usable = 0;
   coding::SlotMask ready = 0;
-  coding::SlotMask excluded = 0;
   for (uint32_t slot = 0; has_records_ && slot < slots_.size(); ++slot) {
     const Device& device = devices_[slot];
-    if (slots_[slot].record.is_excluded) {
-      excluded |= coding::MakeSlotMask(slot);
-    } else if (coding::HasSlot(connected_slots_, slot) && device.has_hello &&
-               device.generation == slots_[slot].record.generation &&
-               device.generation != slots_[slot].accused_generation &&
-               tick_ - device.answered_tick < kPingTimeoutTicks) {
-      usable |= coding::MakeSlotMask(slot);
-      if (device.status.has_all_shards()) ready |= coding::MakeSlotMask(slot);
+    if (IsExcluded(slot) || !IsResponsive(slot) ||
+        device.generation == slots_[slot].accused_generation) {
+      continue;
     }
+    usable |= coding::MakeSlotMask(slot);
+    if (device.status.has_all_shards()) ready |= coding::MakeSlotMask(slot);
   }
+  const bool uses_probation = UpdateProbation(ready & ~convicted_slots_, ready & convicted_slots_);
+  const coding::SlotMask excluded = uses_probation ? 0 : convicted_slots_;
+  ready &= ~excluded;
+  usable = ready | (usable & ~convicted_slots_);
   if (usable == usable_slots_ && ready == ready_slots_ && excluded == excluded_slots_) return;
   spdlog::debug("device slots: usable {:#b}, ready {:#b}, excluded {:#b}", usable, ready, excluded);
   if (!HasQuorum(ready_slots_) ||

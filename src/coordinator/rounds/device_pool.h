@@ -21,14 +21,23 @@ class DeviceObserver {
 
   virtual void OnDeviceConnected(uint32_t /*slot*/) {}
   virtual void OnDeviceDisconnected(uint32_t /*slot*/) {}
-  // `message` is untrusted. Of an excluded device, only witness replies are delivered.
+  // `message` is untrusted. Of an excluded device, only witness replies are delivered, and shard
+  // requests while it may get probation.
   virtual void OnDeviceMessage(uint32_t /*slot*/, const proto::DeviceMessage& /*message*/,
                                const SharedBytes& /*payload*/) {}
   // The usable, ready or excluded slots have changed.
   virtual void OnAvailabilityChanged() {}
+  // These two serve the known-answer tests of excluded devices. `payload` is untrusted.
+  virtual void OnExcludedDeviceReply(uint32_t /*slot*/, uint64_t /*round_id*/,
+                                     const SharedBytes& /*payload*/) {}
+  virtual void OnPingsSent() {}
 };
 
 // One coordinator's connections to the devices, and which of them it may use.
+//
+// Devices on probation are used only while the others lack a margin, and while more than f of them
+// are ready. No exclusion lowers the quorum then. At other times they count as excluded. Both rules
+// are safe by themselves, so the coordinators need not agree; see docs/design/attrition.md.
 class DevicePool final : private TransportHandler {
  public:
   using ReplacementHandler = std::function<void(uint32_t slot, uint32_t certificate_generation)>;
@@ -65,7 +74,14 @@ class DevicePool final : private TransportHandler {
   coding::SlotMask GetUsableSlots() const { return usable_slots_; }
   // Usable, with all weight shards.
   coding::SlotMask GetReadySlots() const { return ready_slots_; }
+  // The proven liars that lower the quorum. Empty while devices on probation are in use.
   coding::SlotMask GetExcludedSlots() const { return excluded_slots_; }
+  bool IsExcluded(uint32_t slot) const { return slots_[slot].record.is_excluded; }
+  // The excluded devices that have their shards, while probation could restore a missing margin.
+  coding::SlotMask FindTestableSlots() const;
+  void SetTestPassed(uint32_t slot, bool has_passed) {
+    devices_[slot].has_passed_test = has_passed;
+  }
   coding::SlotMask FindSuspendedSlots() const;
   uint32_t GetQuorumSize() const { return code_.GetQuorumSize(excluded_slots_); }
   // Returns f minus the excluded devices, or 0.
@@ -106,6 +122,7 @@ class DevicePool final : private TransportHandler {
     std::string address;
     std::optional<uint64_t> message_tick;
     bool has_hello = false;
+    bool has_passed_test = false;
   };
   struct Slot {
     SlotRecord record;
@@ -119,6 +136,12 @@ class DevicePool final : private TransportHandler {
 
   void SendHello(uint32_t slot);
   void ReportReplacement(uint32_t slot);
+  // Whether the slot's present generation is connected, has a hello and answers pings.
+  bool IsResponsive(uint32_t slot) const;
+  bool MayGetProbation(uint32_t slot) const;
+  DeviceState GetDeviceState(uint32_t slot) const;
+  // Returns whether rounds use the devices on probation, of which `probation_slots` are ready.
+  bool UpdateProbation(coding::SlotMask other_ready_slots, coding::SlotMask probation_slots);
   void UpdateAvailability();
 
   const EventLoop& loop_;
@@ -137,6 +160,8 @@ class DevicePool final : private TransportHandler {
   coding::SlotMask usable_slots_ = 0;
   coding::SlotMask ready_slots_ = 0;
   coding::SlotMask excluded_slots_ = 0;
+  coding::SlotMask convicted_slots_ = 0;  // Excluded, or on probation.
+  uint64_t probation_end_tick_ = 0;
   uint64_t tick_ = 0;
   uint64_t settle_tick_ = 0;
   uint64_t sent_byte_count_ = 0;

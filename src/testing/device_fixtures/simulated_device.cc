@@ -3,8 +3,12 @@
 namespace codedlm::testing {
 
 SimulatedDevice::Process::Process(SimulatedDevice& board)
-    : transport(board.network_.CreateTransport(
-          board.loop_, {kDeviceGroup, kDevicePortGroup, {board.options_.slot, board.generation_}})),
+    : transport(board.network_.CreateTransport(board.loop_,
+                                               {kDeviceGroup,
+                                                kDevicePortGroup,
+                                                {.index = board.options_.slot,
+                                                 .generation = board.generation_,
+                                                 .key_fingerprint = board.key_fingerprint_}})),
       injector(board.loop_, *transport, board.options_.slot),
       device(board.loop_, injector.GetTransport(), board.storage_, board.options_) {
   injector.SetConfig(board.faults_);
@@ -27,12 +31,13 @@ void SimulatedDevice::KillProcess() {
   process_.reset();
 }
 
-void SimulatedDevice::ReplaceBoard() {
+void SimulatedDevice::ReplaceBoard(uint32_t generation, std::string key_fingerprint) {
   KillProcess();
   storage_ = {};
   faults_.lie = {};
   earlier_wrong_share_count_ = 0;
-  ++generation_;
+  generation_ = generation;
+  key_fingerprint_ = std::move(key_fingerprint);
   StartProcess();
 }
 

@@ -25,8 +25,8 @@ class SimulatedDevice {
   void StartProcess();
   void KillProcess();
   bool IsRunning() const { return process_ != nullptr; }
-  // Restarts as an honest board with an empty disk and the next generation's certificate.
-  void ReplaceBoard();
+  // Restarts as an honest board with an empty disk and a certificate of `generation`.
+  void ReplaceBoard(uint32_t generation, std::string key_fingerprint = "");
 
   void SetFaults(const FaultConfig& faults);
   // Of the current generation, over all of its processes.
@@ -51,6 +51,7 @@ class SimulatedDevice {
   MemoryDeviceStorage storage_;
   FaultConfig faults_;
   uint32_t generation_ = 0;
+  std::string key_fingerprint_;
   uint64_t earlier_wrong_share_count_ = 0;
   std::unique_ptr<Process> process_;
 };

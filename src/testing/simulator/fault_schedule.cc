@@ -45,6 +45,9 @@ class FaultGenerator {
       case Profile::kSickCoordinator:
         AddSickCoordinator();
         break;
+      case Profile::kAttrition:
+        AddAttrition();
+        break;
     }
     std::stable_sort(faults_.begin(), faults_.end(), [](const Fault& left, const Fault& right) {
       return left.start_time < right.start_time;
@@ -210,6 +213,37 @@ class FaultGenerator {
         is_pause ? random_.DrawLogUniform(90ms, 900ms) : random_.DrawLogUniform(500ms, 4s);
     const Duration period = *fault.duration + (is_pause ? *fault.duration / 9 : 3s);
     for (; fault.start_time < 20s; fault.start_time += period) faults_.push_back(fault);
+  }
+
+  // Either devices die until only a code with k = 1 outvotes the liars, or they glitch one after
+  // the other. A coordinator's fault or a power cut may fall into the re-encoding.
+  void AddAttrition() {
+    const uint32_t max_faulty_count = code_.GetMaxFaultyCount();
+    if (random_.DrawBoolean(0.6)) {
+      const NodeMask survivors = random_.DrawSubset(
+          device_nodes_, random_.DrawInteger(1 + 2 * max_faulty_count, code_.GetDeviceCount() - 1));
+      const NodeMask liars =
+          random_.DrawSubset(survivors, random_.DrawInteger(0, max_faulty_count));
+      faults_.push_back(DrawLie(liars));
+      faults_.back().start_time = random_.DrawTime(3 * kActivePeriod);
+      faults_.push_back({.start_time = random_.DrawTime(kActivePeriod),
+                         .kind = random_.DrawChoice({FaultKind::kKill, FaultKind::kPowerLoss}),
+                         .targets = device_nodes_ & ~survivors});
+    } else {
+      faults_.push_back({.kind = FaultKind::kGlitch,
+                         .targets = DrawNodes(device_nodes_),
+                         .config = {.lie = {.mode = LieMode::kOffByOne, .probability = 1}}});
+    }
+    const Duration time = random_.DrawTime(3 * kActivePeriod);
+    if (random_.DrawBoolean(0.3)) {
+      faults_.push_back({.start_time = time,
+                         .duration = random_.DrawLogUniform(10ms, 3s),
+                         .kind = FaultKind::kPowerLoss,
+                         .targets = kCoordinatorNodes | device_nodes_});
+    } else if (random_.DrawBoolean(0.7)) {
+      faults_.push_back(DrawOutage(random_.DrawSubset(kCoordinatorNodes, 1), time));
+      if (random_.DrawBoolean(0.4)) faults_.back().duration.reset();
+    }
   }
 
   const coding::Code& code_;

@@ -18,6 +18,7 @@ std::vector<ExpectedRequest> ComputeExpectedRequests(const Scenario& scenario,
                                      .parameters = {.max_token_count = plan.max_token_count,
                                                     .stop_token_ids = plan.stop_token_ids,
                                                     .sampling = plan.sampling}}};
+    request.spec.prompt_model_digest = model.GetDigest();
     std::vector<TokenId>& prompt = request.spec.prompt;
     if (plan.followed_index) {
       const ExpectedRequest& followed = requests[*plan.followed_index];
@@ -247,6 +248,24 @@ void PromiseChecker::CheckEvidence(const coding::Evidence& evidence, bool has_de
   const Status verdict = coding::VerifyEvidence(evidence, model_).GetStatus();
   if (!verdict.IsOk()) ReportViolation("P5", verdict.AddContext(summary).GetMessage());
   accused_devices_.emplace(evidence.accused_slot, evidence.accused_generation);
+}
+
+void PromiseChecker::CheckProbations(const coordinator::StationStatus& status,
+                                     const std::vector<coordinator::AdmissionRecord>& admissions) {
+  DeviceSet probations;
+  for (const coordinator::AdmissionRecord& admission : admissions) {
+    if (admission.action == coordinator::AdmissionRecord::Action::kReinstatement)
+      probations.emplace(admission.node_id, admission.generation);
+  }
+  for (const auto& [slot, generation] : probations) {
+    const bool has_evidence = std::ranges::any_of(
+        status.exclusions, [&, slot = slot, generation = generation](const auto& exclusion) {
+          return exclusion.accusation.slot == slot &&
+                 exclusion.accusation.generation == generation - 1;
+        });
+    if (!has_evidence || probations.contains({slot, generation - 1}))
+      ReportViolation("P5", fmt::format("device {} has a second probation, or no exclusion", slot));
+  }
 }
 
 void PromiseChecker::CheckExclusions(const coordinator::StationStatus& status,

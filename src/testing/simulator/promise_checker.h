@@ -85,6 +85,9 @@ class PromiseChecker {
   uint64_t GetDemotionCount() const { return demotion_count_; }
   void CheckEngineStatus(uint32_t coordinator_id, const coordinator::GeneratorStatus& status);
   void CheckEvidence(const coding::Evidence& evidence, bool has_device_lied);
+  // Each probation must follow a board's first exclusion.
+  void CheckProbations(const coordinator::StationStatus& status,
+                       const std::vector<coordinator::AdmissionRecord>& admissions);
   // Each exclusion must have evidence, and `required_devices` must be among them.
   void CheckExclusions(const coordinator::StationStatus& status,
                        const DeviceSet& required_devices = {});

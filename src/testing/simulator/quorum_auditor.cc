@@ -8,7 +8,8 @@ namespace codedlm::testing {
 void QuorumAuditor::SetSlotRecords(const std::vector<coordinator::SlotRecord>& records) {
   excluded_slots_ = 0;
   for (uint32_t slot = 0; slot < records.size(); ++slot) {
-    if (records[slot].is_excluded) excluded_slots_ |= coding::MakeSlotMask(slot);
+    if (records[slot].is_excluded || records[slot].is_on_probation)
+      excluded_slots_ |= coding::MakeSlotMask(slot);
   }
   for (auto& [key, row] : rows_) UpdateQuorum(row);
 }
@@ -52,7 +53,9 @@ void QuorumAuditor::UpdateQuorum(HeadRow& row) const {
   const uint32_t quorum_size = code_.GetDataShardCount() + max_faulty_count -
                                std::min(max_faulty_count, coding::CountSlots(excluded_slots_));
   row.has_had_quorum |= std::ranges::all_of(row.correct_slots, [&](coding::SlotMask slots) {
-    return coding::CountSlots(slots & ~excluded_slots_) >= quorum_size;
+    // A proven liar counts only in a quorum that allows for f liars.
+    return coding::CountSlots(slots & ~excluded_slots_) >= quorum_size ||
+           coding::CountSlots(slots) >= code_.GetDataShardCount() + max_faulty_count;
   });
 }
 

@@ -55,7 +55,7 @@ class QuorumAuditor {
   void UpdateQuorum(HeadRow& row) const;
 
   const coding::Code code_;
-  coding::SlotMask excluded_slots_ = 0;
+  coding::SlotMask excluded_slots_ = 0;  // Including those on probation.
   std::map<uint32_t, uint64_t> stages_;  // By lane.
   std::map<RowKey, HeadRow> rows_;
 };

@@ -13,10 +13,10 @@ namespace {
 using namespace std::chrono_literals;
 
 // In the order of the enumerators.
-constexpr std::array<std::string_view, kProfileCount + 1> kProfileNames = {
-    "device faults",    "within budget", "beyond budget",   "collusion",
-    "repair collusion", "long outage",   "sick coordinator"};
-constexpr std::array<std::string_view, 17> kFaultNames = {"pause",
+constexpr std::array<std::string_view, kProfileCount + 2> kProfileNames = {
+    "device faults",    "within budget", "beyond budget",    "collusion",
+    "repair collusion", "long outage",   "sick coordinator", "attrition"};
+constexpr std::array<std::string_view, 18> kFaultNames = {"pause",
                                                           "kill",
                                                           "power loss",
                                                           "partition",
@@ -29,6 +29,7 @@ constexpr std::array<std::string_view, 17> kFaultNames = {"pause",
                                                           "fill disk",
                                                           "throttle",
                                                           "lie",
+                                                          "glitch",
                                                           "flip a bit of",
                                                           "damage the code of",
                                                           "pause the store member of",
@@ -120,6 +121,32 @@ void ConvertToSickCoordinatorScenario(ScenarioRandom& random, Scenario& scenario
   }
 }
 
+// The requests of all profiles then span the re-encodings.
+void AddAttrition(ScenarioRandom& random, Scenario& scenario) {
+  scenario.device_block_count = kAmpleBlockCount;
+  scenario.board_failure_timeout = random.DrawChoice<Duration>({1s, 2s});
+  scenario.spare_count = random.DrawChoice({0U, 0U, 1U, 3U});
+  scenario.is_last_spare_secured = random.DrawBoolean(0.5);
+  for (PlannedRequest& request : scenario.requests)
+    request.submit_time += random.DrawTime(random.DrawChoice<Duration>({1s, 4 * kActivePeriod}));
+  if (scenario.seed % (kProfileCount + 1) == 0) {
+    scenario.profile = Profile::kAttrition;
+    scenario.faults.clear();
+    for (PlannedRequest& request : scenario.requests) {
+      if (request.client == ClientKind::kCrashOnAcknowledgement)
+        request.client = ClientKind::kNormal;
+    }
+  } else {
+    scenario.profile = Profile::kBeyondBudget;
+    const Duration delay = random.DrawTime(3 * kActivePeriod);
+    for (Fault& fault : scenario.faults) fault.start_time += delay;
+    if (random.DrawBoolean(0.2)) AddBitFlips(scenario.requests, random, scenario.faults);
+    if (random.DrawBoolean(0.2)) AddCodeDamage(scenario.requests, random, scenario.faults);
+  }
+  std::ranges::copy(GenerateFaults(Profile::kAttrition, scenario.code, random),
+                    std::back_inserter(scenario.faults));
+}
+
 double ConvertToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
@@ -190,12 +217,14 @@ Scenario GenerateScenario(uint64_t seed) {
   if (seed >= kFirstSickCoordinatorSeed && seed < kFirstBitFlipSeed)
     ConvertToSickCoordinatorScenario(random, scenario);
   scenario.faults = GenerateFaults(scenario.profile, scenario.code, random);
-  if (seed >= kFirstBitFlipSeed) {
+  if (seed >= kFirstAttritionSeed) {
+    AddAttrition(random, scenario);
+  } else if (seed >= kFirstBitFlipSeed) {
     // The repair of a bit flip may stall an answer and recompute tokens.
     if (scenario.profile == Profile::kDeviceFaults) scenario.profile = Profile::kWithinBudget;
     AddBitFlips(scenario.requests, random, scenario.faults);
+    if (seed >= kFirstCodeDamageSeed) AddCodeDamage(scenario.requests, random, scenario.faults);
   }
-  if (seed >= kFirstCodeDamageSeed) AddCodeDamage(scenario.requests, random, scenario.faults);
   DrawUsers(random, scenario);
   return scenario;
 }
@@ -217,6 +246,10 @@ std::string DescribeScenario(const Scenario& scenario) {
       scenario.tuning.lanes.max_lane_count, scenario.tuning.lanes.group_row_count,
       scenario.tuning.max_pass_row_count, scenario.network.delay.max / 1ms,
       scenario.network.loss_fraction);
+  if (scenario.board_failure_timeout) {
+    text += fmt::format("  board failure timeout {} s, {} spares\n",
+                        *scenario.board_failure_timeout / 1s, scenario.spare_count);
+  }
   for (size_t index = 0; index < scenario.requests.size(); ++index) {
     const PlannedRequest& request = scenario.requests[index];
     text += fmt::format(

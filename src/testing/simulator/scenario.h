@@ -37,12 +37,15 @@ enum class Profile {
   kLongOutage,
   // One coordinator is slow or partly connected, and nothing else. No client waits long.
   kSickCoordinator,
+  // Boards die for good or miscompute once, beside up to f liars, a faulty coordinator or a power
+  // cut. Every request completes without an operator.
+  kAttrition,
 };
-// Without kSickCoordinator, which has its own range of seeds.
+// Without the last two, which have their own ranges of seeds.
 inline constexpr uint32_t kProfileCount = 6;
 
 constexpr bool IsWithinBudget(Profile profile) {
-  return profile <= Profile::kWithinBudget || profile == Profile::kSickCoordinator;
+  return profile <= Profile::kWithinBudget || profile >= Profile::kSickCoordinator;
 }
 
 enum class FaultKind {
@@ -61,6 +64,7 @@ enum class FaultKind {
   kFillDisk,
   kThrottle,
   kLie,
+  kGlitch,  // The targets lie one after the other, each until it is accused.
   // On coordinators.
   kFlipBit,
   kDamageCode,
@@ -78,7 +82,7 @@ struct Fault {
   FaultKind kind = FaultKind::kPause;
   NodeMask targets = 0;
   NodeMask peers = 0;     // For the network faults.
-  FaultConfig config;     // For kThrottle and kLie.
+  FaultConfig config;     // For kThrottle, kLie and kGlitch.
   Duration port_delay{};  // For kSlowPort.
 };
 
@@ -126,6 +130,10 @@ struct Scenario {
   std::vector<PlannedRequest> requests;
   std::vector<TokenId> shared_prefix;  // All users share its cache.
   std::vector<Fault> faults;
+  // Without one, no board is absent for long enough to cause a re-encoding.
+  std::optional<Duration> board_failure_timeout;
+  uint32_t spare_count = 0;
+  bool is_last_spare_secured = false;
 };
 
 // From this seed until kFirstBitFlipSeed, the profile is kSickCoordinator.
@@ -134,6 +142,9 @@ inline constexpr uint64_t kFirstSickCoordinatorSeed = 5'000'000'000;
 inline constexpr uint64_t kFirstBitFlipSeed = 6'000'000'000;
 // From this seed on, it also has damage to their code.
 inline constexpr uint64_t kFirstCodeDamageSeed = 7'000'000'000;
+// From this seed on, boards also fail for good, and only some scenarios have those two faults.
+// Every seventh has the profile kAttrition.
+inline constexpr uint64_t kFirstAttritionSeed = 8'000'000'000;
 
 // The profile of any other seed is `seed` modulo kProfileCount.
 Scenario GenerateScenario(uint64_t seed);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "coordinator/control/log/gated_store.h"
+#include "coordinator/rounds/tick.h"
 #include "coordinator_node/generator_bridge.h"
 #include "testing/bit_flips/coordinator_memory.h"
 #include "testing/device_fixtures/simulated_device.h"
@@ -20,24 +21,17 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
       : machine_(machine),
         environment_(machine.environment_),
         self_check_(environment_.scheduler, machine.control_loop_, [this] { HandleFailedCheck(); }),
-        device_transport_(CreateTransport(machine.engine_loop_, kDevicePortGroup, kDeviceGroup)),
-        cache_transport_(CreateTransport(machine.engine_loop_, "cache", "cache")),
         control_transport_(CreateTransport(machine.control_loop_, "control", "control")),
         store_(environment_.store.CreateClient(machine.control_loop_)),
         gated_store_(*store_, self_check_.MakeGate(machine.control_loop_, /*is_urgent=*/true)),
-        cache_tap_(*cache_transport_, self_check_, environment_.checker),
-        auditor_(environment_.engine_options.code),
-        tap_(*device_transport_, environment_.engine_options.code,
-             environment_.engine_options.model.GetConfig(), environment_.head_shards, auditor_),
-        tasks_(environment_.scheduler, machine.engine_loop_, pool_,
-               {{}, environment_.max_task_delay}),
-        engine_(MakeEngineOptions(), machine.engine_loop_, tap_, cache_tap_, tasks_),
+        instance_(std::in_place, *this, environment_.remediation.code.GetDataShardCount()),
         generator_bridge_(machine.engine_loop_, *this),
         log_(coordinator::RequestLog::Create(MakeLogOptions(), machine.control_loop_, gated_store_,
                                              *control_transport_, generator_bridge_)),
-        api_{*log_} {
+        api_{*log_},
+        remediation_(MakeRemediationOptions(), machine.control_loop_, *log_),
+        code_timer_(machine.control_loop_, coordinator::kTickPeriod, [this] { FollowCode(); }) {
     failures_->RaiseCount(machine.id_, machine.failure_count_);
-    engine_.SetListener(*this);
   }
 
   Api& GetApi() { return api_; }
@@ -45,8 +39,8 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
   void FlipBit() {
     SplitMix64& random = environment_.scheduler.GetRandom();
     const size_t kind = random.DrawBelow(kEngineMemoryKindCount + 1);
-    FlipRandomBit(kind < kEngineMemoryKindCount
-                      ? ListEngineMemory(engine_, static_cast<EngineMemory>(kind))
+    FlipRandomBit(kind < kEngineMemoryKindCount && instance_
+                      ? ListEngineMemory(instance_->engine, static_cast<EngineMemory>(kind))
                       : ListLogMemory(*log_),
                   random);
   }
@@ -54,11 +48,53 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
   void DamageCode() {
     self_check_.DamageCode();
     const auto slot = static_cast<uint32_t>(environment_.scheduler.GetRandom().DrawBelow(
-        environment_.engine_options.code.GetDeviceCount()));
+        environment_.remediation.code.GetDeviceCount()));
     OnAccusation({.slot = slot});
   }
 
  private:
+  // An engine with its connections.
+  struct EngineInstance {
+    EngineInstance(Process& process, uint32_t data_shard_count)
+        : setup(process.environment_.get_engine_setup(data_shard_count)),
+          loop(process.machine_.engine_loop_),
+          is_confirmed(!process.environment_.can_reencode),
+          device_transport(process.CreateTransport(loop, kDevicePortGroup, kDeviceGroup)),
+          cache_transport(process.CreateTransport(loop, "cache", "cache")),
+          cache_tap(*cache_transport, process.self_check_, process.environment_.checker),
+          auditor(setup.options.code),
+          tap(*device_transport, setup.options.code, setup.options.model.GetConfig(),
+              setup.head_shards, auditor),
+          tasks(process.environment_.scheduler, loop, pool,
+                {{}, process.environment_.max_task_delay}),
+          engine(MakeOptions(process), loop, tap, cache_tap, tasks) {
+      engine.SetListener(process);
+    }
+
+    coordinator::EngineOptions MakeOptions(Process& process) const {
+      coordinator::EngineOptions options = setup.options;
+      options.coordinator_id = process.machine_.id_;
+      options.is_model_confirmed = [this] { return is_confirmed; };
+      options.damage = process.damage_;
+      options.self_check = {process.self_check_.MakeGate(loop),
+                            process.self_check_.MakeGate(loop, /*is_urgent=*/true),
+                            process.failures_};
+      return options;
+    }
+
+    const EngineSetup& setup;
+    SimulatedLoop& loop;
+    bool is_confirmed;
+    std::unique_ptr<Transport> device_transport;
+    std::unique_ptr<Transport> cache_transport;
+    CacheDataTap cache_tap;
+    QuorumAuditor auditor;
+    HeadRoundTap tap;
+    ThreadPool pool{1};
+    SimulatedTaskRunner tasks;
+    coordinator::Engine engine;
+  };
+
   void HandleFailedCheck() {
     machine_.failure_count_ = failures_->GetCount(machine_.id_) + 1;
     failures_->RaiseCount(machine_.id_, machine_.failure_count_);
@@ -72,52 +108,80 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
     return environment_.network.CreateTransport(loop, {group, peer_group, {machine_.id_}});
   }
 
-  coordinator::EngineOptions MakeEngineOptions() {
-    coordinator::EngineOptions options = environment_.engine_options;
-    options.coordinator_id = machine_.id_;
-    options.damage = damage_;
-    options.self_check = {self_check_.MakeGate(machine_.engine_loop_),
-                          self_check_.MakeGate(machine_.engine_loop_, /*is_urgent=*/true),
-                          failures_};
-    return options;
-  }
-
   coordinator::RequestLogOptions MakeLogOptions() const {
+    const coordinator::EngineOptions& engine_options = instance_->setup.options;
     return {.coordinator_id = machine_.id_,
             .coordinator_count = kSimulatedCoordinatorCount,
-            .device_count = environment_.engine_options.code.GetDeviceCount(),
-            .model_digest = environment_.engine_options.model.GetDigest(),
+            .device_count = engine_options.code.GetDeviceCount(),
+            .model_digest = engine_options.model.GetDigest(),
             .random_seed =
                 Hasher().AddInteger(environment_.scheduler.GetRandom().DrawBits()).FinishDigest(),
-            .capacity = coordinator::GetCacheCapacity(environment_.engine_options.memory_plan),
-            .namer = coordinator::BlockNamer(environment_.engine_options.shared_prefixes),
+            .capacity = coordinator::GetCacheCapacity(engine_options.memory_plan),
+            .namer = coordinator::BlockNamer(engine_options.shared_prefixes),
             .damage = damage_,
             .max_jobs_per_owner = environment_.max_jobs_per_owner,
             .refusal_timeout = kSimulatedRefusalTimeout,
             .max_prefill_token_time = kSimulatedPrefillTokenTime};
   }
 
+  coordinator::RemediationController::Options MakeRemediationOptions() const {
+    coordinator::RemediationController::Options options = environment_.remediation;
+    options.get_engine_data_shard_count = [this] {
+      return instance_ ? instance_->setup.options.code.GetDataShardCount() : 0;
+    };
+    return options;
+  }
+
+  // Replaces the engine as ModelChanger does.
+  void FollowCode() {
+    const std::optional<coordinator::MaintenanceRecord> record = log_->GetMaintenanceRecord();
+    if (!record || !instance_) return;
+    const coding::Code& code = environment_.remediation.code;
+    const uint32_t count =
+        record->GetDataShardCount(code.GetDeviceCount(), code.GetDataShardCount());
+    if (count == instance_->setup.options.code.GetDataShardCount()) {
+      instance_->is_confirmed |= log_->CheckStoreAccess().IsOk();
+      return;
+    }
+    instance_.reset();
+    machine_.engine_loop_.DropTasks();
+    machine_.engine_status_ = {};
+    log_->SetGeneratorModel(coordinator::kNoModel, {}, {});
+    const Duration load_time = environment_.scheduler.DrawDuration({{}, std::chrono::seconds(2)});
+    machine_.control_loop_.ScheduleTask(load_time, [this, count] {
+      machine_.engine_loop_.DropTasks();
+      const coordinator::EngineOptions& options = instance_.emplace(*this, count).setup.options;
+      instance_->engine.SetLagState(lag_);
+      log_->SetGeneratorModel(options.model.GetDigest(),
+                              coordinator::GetCacheCapacity(options.memory_plan),
+                              coordinator::BlockNamer(options.shared_prefixes));
+    });
+  }
+
   void StartJob(coordinator::InferenceJob job) override {
     environment_.checker.RecordJob(machine_.id_, job);
-    engine_.StartJob(std::move(job));
+    if (instance_) instance_->engine.StartJob(std::move(job));
   }
-  void StopJob(std::string request_id) override { engine_.StopJob(std::move(request_id)); }
+  void StopJob(std::string request_id) override {
+    if (instance_) instance_->engine.StopJob(std::move(request_id));
+  }
   void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) override {
-    engine_.SetStandby(std::move(request_id), coordinator_id);
+    if (instance_) instance_->engine.SetStandby(std::move(request_id), coordinator_id);
   }
   void SetSlotRecords(std::vector<coordinator::SlotRecord> records) override {
-    auditor_.SetSlotRecords(records);
-    engine_.SetSlotRecords(std::move(records));
+    if (!instance_) return;
+    instance_->auditor.SetSlotRecords(records);
+    instance_->engine.SetSlotRecords(std::move(records));
   }
   void SetLagState(coordinator::LagState state) override {
-    if (!std::exchange(is_demoted_, state.is_demoted) && state.is_demoted)
+    if (!std::exchange(lag_, state).is_demoted && state.is_demoted)
       environment_.checker.RecordDemotion(machine_.id_);
-    engine_.SetLagState(state);
+    if (instance_) instance_->engine.SetLagState(state);
   }
 
   void OnTokens(std::vector<coordinator::GeneratedToken> tokens) override {
     for (const coordinator::GeneratedToken& token : tokens) {
-      environment_.checker.CheckGeneratedToken(machine_.id_, token, auditor_);
+      environment_.checker.CheckGeneratedToken(machine_.id_, token, instance_->auditor);
     }
     for (coordinator::GeneratedToken& token : tokens)
       token.token ^= self_check_.IsDamaged() ? 1 : 0;
@@ -140,21 +204,16 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
   std::shared_ptr<DamageCounter> damage_ = std::make_shared<DamageCounter>();
   std::shared_ptr<FailureCounts> failures_ = std::make_shared<FailureCounts>();
   SimulatedSelfCheck self_check_;
-  std::unique_ptr<Transport> device_transport_;
-  std::unique_ptr<Transport> cache_transport_;
   std::unique_ptr<Transport> control_transport_;
   std::unique_ptr<store::KeyValueStore> store_;
   coordinator::GatedStore gated_store_;
-  CacheDataTap cache_tap_;
-  QuorumAuditor auditor_;
-  HeadRoundTap tap_;
-  ThreadPool pool_{1};
-  SimulatedTaskRunner tasks_;
-  coordinator::Engine engine_;
+  std::optional<EngineInstance> instance_;  // Empty while the next one is loading.
   coordinator_node::GeneratorBridge generator_bridge_;
   std::unique_ptr<coordinator::RequestLog> log_;
   Api api_;
-  bool is_demoted_ = false;
+  coordinator::RemediationController remediation_;
+  PeriodicTimer code_timer_;
+  coordinator::LagState lag_;
   CallbackGuard guard_;
 };
 

@@ -8,10 +8,17 @@
 
 #include "coordinator/control/log/request_log.h"
 #include "coordinator/engine/engine.h"
+#include "coordinator/remediation/remediation_controller.h"
 #include "testing/fakes/simulated_store.h"
 #include "testing/simulator/promise_checker.h"
 
 namespace codedlm::testing {
+
+// What an engine needs for one k.
+struct EngineSetup {
+  coordinator::EngineOptions options;  // Except the coordinator id.
+  std::vector<Bytes> head_shards;      // See HeadRoundTap.
+};
 
 // What the coordinators of one simulation share.
 struct CoordinatorEnvironment {
@@ -19,14 +26,16 @@ struct CoordinatorEnvironment {
   SimulatedNetwork& network;
   SimulatedStore& store;
   PromiseChecker& checker;
-  coordinator::EngineOptions engine_options;  // Except the coordinator id.
+  std::function<const EngineSetup&(uint32_t data_shard_count)> get_engine_setup;
+  coordinator::RemediationController::Options remediation;  // Except the engine's k.
+  bool can_reencode = false;  // Otherwise an engine sends its hello without waiting for the store.
   uint32_t max_jobs_per_owner = 0;
   Duration max_task_delay{};
-  std::vector<Bytes> head_shards;  // See HeadRoundTap.
 };
 
-// A machine that runs the production Engine and RequestLog on two loops, as a coordinator process
-// does. It reports what the engine does to the checker. The process starts with the machine.
+// A machine that runs the production Engine, RequestLog and RemediationController on two loops, as
+// a coordinator process does. It reports what the engine does to the checker. The process starts
+// with the machine.
 class SimulatedCoordinator {
  public:
   // What an HTTP server would hold: it ends with the process.

@@ -4,6 +4,7 @@
 
 #include "coding/weight_shard.h"
 #include "coding/weight_shard_encoder.h"
+#include "coordinator/remediation/spare_mutations.h"
 #include "model/model_text.h"
 #include "protocol/device_memory.h"
 
@@ -29,8 +30,15 @@ bool DoesFaultBlockLink(const Fault& fault, NodeId source, NodeId destination) {
   }
 }
 
-coordinator::MemoryPlan MakeScenarioMemoryPlan(const Scenario& scenario,
-                                               const model::ModelConfig& config) {
+// A probation raises a slot's generation by one, so these steps tell its boards apart.
+constexpr uint32_t kCertificateGenerationStep = 10;
+
+uint32_t GetCertificateGeneration(uint32_t generation) {
+  return generation - generation % kCertificateGenerationStep;
+}
+
+coordinator::MemoryLimits ChooseMemoryLimits(const Scenario& scenario,
+                                             const model::ModelConfig& config) {
   coordinator::MemoryLimits limits{.coordinator_count = kSimulatedCoordinatorCount,
                                    .coordinator_bytes = 1'000'000'000,
                                    .device_bytes = 1'000'000'000};
@@ -40,7 +48,7 @@ coordinator::MemoryPlan MakeScenarioMemoryPlan(const Scenario& scenario,
   if (scenario.resident_block_count) {
     limits.resident_cache_bytes = *scenario.resident_block_count * sizes.block_value_bytes;
   }
-  return *coordinator::MakeMemoryPlan(config, scenario.code, limits);
+  return limits;
 }
 
 }  // namespace
@@ -48,58 +56,127 @@ coordinator::MemoryPlan MakeScenarioMemoryPlan(const Scenario& scenario,
 SimulatedStation::SimulatedStation(Scheduler& scheduler, const Scenario& scenario,
                                    const model::Model& model, PromiseChecker& checker)
     : scheduler_(scheduler),
+      scenario_(scenario),
+      model_(model),
+      checker_(checker),
+      memory_limits_(ChooseMemoryLimits(scenario, model.GetConfig())),
       network_(scheduler, scenario.network),
       store_(scheduler, network_, scenario.store),
-      environment_(MakeEnvironment(scenario, model, checker)) {
+      environment_(MakeEnvironment()) {
   for (uint32_t id = 0; id < kSimulatedCoordinatorCount; ++id) {
     coordinators_.emplace_back(environment_, id);
   }
-  const coordinator::MemoryPlan& plan = environment_.engine_options.memory_plan;
   for (uint32_t slot = 0; slot < scenario.code.GetDeviceCount(); ++slot) {
     devices_.emplace_back(
         scheduler, network_, GetDeviceNode(slot),
-        device::ShareService::Options{.slot = slot,
-                                      .coordinator_count = kSimulatedCoordinatorCount,
-                                      .memory_bytes = plan.shard_bytes + plan.device_cache_bytes});
+        device::ShareService::Options{
+            .slot = slot,
+            .coordinator_count = kSimulatedCoordinatorCount,
+            .memory_bytes = memory_limits_.device_bytes - protocol::kDeviceOverheadBytes});
   }
 }
 
-CoordinatorEnvironment SimulatedStation::MakeEnvironment(const Scenario& scenario,
-                                                         const model::Model& model,
-                                                         PromiseChecker& checker) {
-  const coding::StationSecret secret = Hasher().AddInteger(scenario.seed).FinishDigest();
-  const auto write_evidence = [this,
-                               &checker](const coding::Evidence& evidence) -> Result<std::string> {
-    const SimulatedDevice& device = devices_[evidence.accused_slot];
-    checker.CheckEvidence(evidence, evidence.accused_generation == device.GetGeneration()
-                                        ? device.GetWrongShareCount() > 0
-                                        : replaced_liars_.contains({evidence.accused_slot,
-                                                                    evidence.accused_generation}));
-    return fmt::format("{}.evidence", ++evidence_count_);
-  };
-  CoordinatorEnvironment environment{
-      .scheduler = scheduler_,
-      .network = network_,
-      .store = store_,
-      .checker = checker,
-      .engine_options = {.model = model,
-                         .codec = *model::LoadTextCodec(model),
-                         .code = scenario.code,
-                         .weight_keys = *coding::WeightKeys::Derive(scenario.code, model, secret),
-                         .load_weight_keys = std::bind_front(coding::WeightKeys::Derive,
-                                                             scenario.code, model, secret),
-                         .shared_prefixes = {scenario.shared_prefix},
-                         .secret = secret,
-                         .memory_plan = MakeScenarioMemoryPlan(scenario, model.GetConfig()),
-                         .write_evidence = write_evidence,
-                         .tuning = scenario.tuning},
-      .max_jobs_per_owner = scenario.max_jobs_per_owner,
-      .max_task_delay = scenario.max_task_delay};
-  for (uint32_t slot = 0; slot < scenario.code.GetDeviceCount(); ++slot) {
-    environment.head_shards.push_back(*coding::EncodeWeightShard(
-        scenario.code, model, model.GetConfig().GetMatrixCount() - 1, slot));
+CoordinatorEnvironment SimulatedStation::MakeEnvironment() {
+  const coordinator::CodeLimits limits =
+      coordinator::FindCodeLimits(model_.GetConfig(), scenario_.code, memory_limits_);
+  return {.scheduler = scheduler_,
+          .network = network_,
+          .store = store_,
+          .checker = checker_,
+          .get_engine_setup = std::bind_front(&SimulatedStation::GetEngineSetup, this),
+          .remediation = {.code = scenario_.code,
+                          .board_failure_timeout =
+                              scenario_.board_failure_timeout.value_or(std::chrono::hours(1)),
+                          .refusal_timeout = kSimulatedRefusalTimeout,
+                          .get_code_limits = [limits] { return limits; },
+                          .plan_takeover = std::bind_front(&SimulatedStation::PlanTakeover, this)},
+          .can_reencode = scenario_.board_failure_timeout.has_value(),
+          .max_jobs_per_owner = scenario_.max_jobs_per_owner,
+          .max_task_delay = scenario_.max_task_delay};
+}
+
+const EngineSetup& SimulatedStation::GetEngineSetup(uint32_t data_shard_count) {
+  if (engine_setups_.contains(data_shard_count)) return engine_setups_.at(data_shard_count);
+  const coding::Code code = coordinator::LowerCode(scenario_.code, data_shard_count);
+  const coding::StationSecret secret = Hasher().AddInteger(scenario_.seed).FinishDigest();
+  EngineSetup setup{
+      {.model = model_,
+       .codec = *model::LoadTextCodec(model_),
+       .code = code,
+       .weight_keys = *coding::WeightKeys::Derive(code, model_, secret),
+       .load_weight_keys = std::bind_front(coding::WeightKeys::Derive, code, model_, secret),
+       .shared_prefixes = {scenario_.shared_prefix},
+       .secret = secret,
+       .memory_plan = *coordinator::MakeMemoryPlan(model_.GetConfig(), code, memory_limits_),
+       .write_evidence = std::bind_front(&SimulatedStation::CheckEvidence, this),
+       .tuning = scenario_.tuning}};
+  for (uint32_t slot = 0; slot < code.GetDeviceCount(); ++slot) {
+    setup.head_shards.push_back(
+        *coding::EncodeWeightShard(code, model_, model_.GetConfig().GetMatrixCount() - 1, slot));
   }
-  return environment;
+  return engine_setups_.emplace(data_shard_count, std::move(setup)).first->second;
+}
+
+Result<std::string> SimulatedStation::CheckEvidence(const coding::Evidence& evidence) {
+  const uint32_t slot = evidence.accused_slot;
+  const uint32_t generation = GetCertificateGeneration(evidence.accused_generation);
+  checker_.CheckEvidence(evidence, generation == devices_[slot].GetGeneration()
+                                       ? devices_[slot].GetWrongShareCount() > 0
+                                       : replaced_liars_.contains({slot, generation}));
+  // The next glitch starts once the exclusion, and a probation, can have been committed.
+  scheduler_.ScheduleEvent(std::chrono::seconds(1), [this, slot] {
+    for (Fault& fault : active_faults_) {
+      if (fault.kind == FaultKind::kGlitch) fault.targets &= ~(NodeMask{1} << GetDeviceNode(slot));
+    }
+    ApplyActiveFaults();
+  });
+  return fmt::format("{}.evidence", ++evidence_count_);
+}
+
+void SimulatedStation::ApproveSpares() {
+  for (uint32_t index = 0; index < scenario_.spare_count; ++index) {
+    coordinator::SpareRecord spare{fmt::format("serial{}", index), fmt::format("key{}", index)};
+    if (scenario_.is_last_spare_secured && index + 1 == scenario_.spare_count)
+      spare.coordinator_approvals.resize(kSimulatedCoordinatorCount);
+    coordinators_[0].PostCall([spare](SimulatedCoordinator::Api& api) {
+      api.log.CommitCommand({.resource = spare.board_serial}, coordinator::MakeSpareUpdate(spare),
+                            [](const Status&) {});
+    });
+  }
+}
+
+Result<std::vector<coordinator::AdmissionRecord>> SimulatedStation::PlanTakeover(
+    const coordinator::SpareRecord& spare, coordinator::NodeKey node) {
+  if (node.is_coordinator && spare.coordinator_approvals.empty())
+    return Status(StatusCode::kConflict, "the spare is not secured");
+  return std::vector{
+      coordinator::AdmissionRecord{.is_coordinator = node.is_coordinator,
+                                   .node_id = node.id,
+                                   .generation = issued_generation_ += kCertificateGenerationStep,
+                                   .board_serial = spare.board_serial,
+                                   .key_fingerprint = spare.key_fingerprint}};
+}
+
+void SimulatedStation::InstallSpares(const std::vector<coordinator::AdmissionRecord>& admissions) {
+  for (const coordinator::AdmissionRecord& admission : admissions) {
+    const std::string& key = admission.key_fingerprint;
+    if (key.empty()) continue;
+    if (std::ranges::count(admissions, key, &coordinator::AdmissionRecord::key_fingerprint) > 1)
+      checker_.ReportViolation("liveness", fmt::format("the spare {} has two nodes", key));
+    if (!installed_spares_.insert(key).second) continue;
+    // This runs in a task of a coordinator, which the takeover may restart.
+    scheduler_.ScheduleEvent({}, [this, admission] {
+      const uint32_t id = admission.node_id;
+      const NodeId node = admission.is_coordinator ? id : GetDeviceNode(id);
+      for (Fault& fault : active_faults_) fault.targets &= ~(NodeMask{1} << node);
+      if (admission.is_coordinator) {
+        coordinators_[id].KillProcess();
+      } else if (admission.generation > devices_[id].GetGeneration()) {
+        ReplaceBoard(id, admission.generation, admission.key_fingerprint);
+      }
+      ApplyActiveFaults();
+    });
+  }
 }
 
 bool SimulatedStation::AreAllDevicesReady() const {
@@ -141,16 +218,19 @@ void SimulatedStation::HealFaults() {
 
 void SimulatedStation::ReplaceExcludedBoards(const std::vector<coordinator::SlotRecord>& records) {
   for (uint32_t slot = 0; slot < records.size(); ++slot) {
-    if (records[slot].is_excluded && records[slot].generation == devices_[slot].GetGeneration()) {
+    if ((records[slot].is_excluded || records[slot].is_on_probation) &&
+        GetCertificateGeneration(records[slot].generation) == devices_[slot].GetGeneration()) {
       ReplaceBoard(slot);
     }
   }
 }
 
-void SimulatedStation::ReplaceBoard(uint32_t slot) {
+void SimulatedStation::ReplaceBoard(uint32_t slot, uint32_t generation,
+                                    std::string key_fingerprint) {
+  if (generation == 0) generation = issued_generation_ += kCertificateGenerationStep;
   SimulatedDevice& device = devices_[slot];
   if (device.GetWrongShareCount() > 0) replaced_liars_.emplace(slot, device.GetGeneration());
-  device.ReplaceBoard();
+  device.ReplaceBoard(generation, std::move(key_fingerprint));
   UpdateDevice(slot);
 }
 
@@ -213,7 +293,10 @@ void SimulatedStation::UpdateDevice(uint32_t slot) {
   FaultConfig config;
   for (const Fault& fault : active_faults_) {
     if (!HasNode(fault.targets, node)) continue;
-    if (fault.kind == FaultKind::kLie) config.lie = fault.config.lie;
+    if (fault.kind == FaultKind::kLie || (fault.kind == FaultKind::kGlitch &&
+                                          std::cmp_equal(std::countr_zero(fault.targets), node))) {
+      config.lie = fault.config.lie;
+    }
     if (fault.kind == FaultKind::kThrottle) config.throttle = fault.config.throttle;
   }
   device.SetFaults(config);

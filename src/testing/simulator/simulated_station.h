@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <list>
+#include <map>
 #include <set>
 #include <utility>
 #include <vector>
@@ -32,11 +33,19 @@ class SimulatedStation {
   void HealFaults();
   // Does what an operator does about an exclusion.
   void ReplaceExcludedBoards(const std::vector<coordinator::SlotRecord>& records);
+  // Approves the scenario's spares. Call it once, while the station runs.
+  void ApproveSpares();
+  // Lets each spare that `admissions` name take over its node, without the node's active faults.
+  void InstallSpares(const std::vector<coordinator::AdmissionRecord>& admissions);
 
  private:
-  CoordinatorEnvironment MakeEnvironment(const Scenario& scenario, const model::Model& model,
-                                         PromiseChecker& checker);
-  void ReplaceBoard(uint32_t slot);
+  CoordinatorEnvironment MakeEnvironment();
+  const EngineSetup& GetEngineSetup(uint32_t data_shard_count);
+  Result<std::string> CheckEvidence(const coding::Evidence& evidence);
+  Result<std::vector<coordinator::AdmissionRecord>> PlanTakeover(
+      const coordinator::SpareRecord& spare, coordinator::NodeKey node);
+  // `generation` is that of the next board by default.
+  void ReplaceBoard(uint32_t slot, uint32_t generation = 0, std::string key_fingerprint = "");
   void ApplyOneTimeEffect(const Fault& fault, NodeId node);
   // Brings nodes and links to the state that the active faults require.
   void ApplyActiveFaults();
@@ -47,13 +56,20 @@ class SimulatedStation {
   NodeId GetNodeCount() const { return GetDeviceNode(devices_.size()); }
 
   Scheduler& scheduler_;
+  const Scenario& scenario_;
+  const model::Model& model_;
+  PromiseChecker& checker_;
+  const coordinator::MemoryLimits memory_limits_;
+  std::map<uint32_t, EngineSetup> engine_setups_;  // By k.
   SimulatedNetwork network_;
   SimulatedStore store_;
   const CoordinatorEnvironment environment_;
   std::deque<SimulatedCoordinator> coordinators_;
   std::deque<SimulatedDevice> devices_;
   std::list<Fault> active_faults_;
-  std::set<std::pair<uint32_t, uint32_t>> replaced_liars_;  // Slot and generation.
+  std::set<std::pair<uint32_t, uint32_t>> replaced_liars_;  // Slot and certificate generation.
+  std::set<std::string> installed_spares_;
+  uint32_t issued_generation_ = 0;  // The highest of any node.
   uint64_t evidence_count_ = 0;
   bool is_healed_ = false;
 };

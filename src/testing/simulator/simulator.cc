@@ -72,6 +72,7 @@ class Simulation {
     scheduler_.RunFor(kWarmUpTime);
     RequireWithin(kStartTimeout, "liveness", "the station did not start",
                   [&] { return station_.AreAllDevicesReady(); });
+    station_.ApproveSpares();
     RunFaultPhase();
     RunRecoveryPhase();
     CheckFinalState();
@@ -116,8 +117,32 @@ class Simulation {
     station_.GetCoordinator(inspected_id_).PostCall([this](SimulatedCoordinator::Api& api) {
       const coordinator::StationStatus status = api.log.GetStationStatus();
       checker_.CheckExclusions(status);
+      RecordRemediation(status, api.log.GetAdmissions());
+      station_.InstallSpares(api.log.GetAdmissions());
       if (is_healed_) station_.ReplaceExcludedBoards(status.slots);
     });
+  }
+
+  void RecordRemediation(const coordinator::StationStatus& status,
+                         const std::vector<coordinator::AdmissionRecord>& admissions) {
+    checker_.CheckProbations(status, admissions);
+    EventCounts counts{{"re-encodings", status.maintenance.code_changes.size()}};
+    for (const coordinator::AdmissionRecord& admission : admissions) {
+      ++counts[admission.key_fingerprint.empty() ? "probations"
+               : admission.is_coordinator        ? "coordinator takeovers"
+                                                 : "device takeovers"];
+    }
+    for (const auto& [name, count] : counts)
+      remediation_counts_[name] = std::max(remediation_counts_[name], count);
+    if (std::ranges::count(status.devices, coordinator::DeviceState::kProbation,
+                           &coordinator::DeviceReport::state) > 0) {
+      remediation_counts_["stations with devices on probation"] = 1;
+    }
+    const uint32_t configured_count = scenario_.code.GetDataShardCount();
+    has_configured_code_[status.coordinator_id] =
+        !status.maintenance.is_reencoding &&
+        status.maintenance.GetDataShardCount(scenario_.code.GetDeviceCount(), configured_count) ==
+            configured_count;
   }
 
   bool AreClientsFinished() const {
@@ -188,8 +213,11 @@ class Simulation {
     is_healed_ = true;
     RequireWithin(kCompletionTimeout, "P3", "requests did not finish after healing",
                   [&] { return AreClientsFinished(); });
-    RequireWithin(kCompletionTimeout, "liveness", "devices did not recover",
-                  [&] { return station_.AreAllDevicesReady(); });
+    has_configured_code_ = {};
+    RequireWithin(kCompletionTimeout, "liveness", "devices or the code did not recover", [&] {
+      return station_.AreAllDevicesReady() &&
+             std::ranges::all_of(has_configured_code_, std::identity());
+    });
 
     // The new request reuses whatever is left of the first one's cache.
     checker_.RecordHealing();
@@ -282,6 +310,7 @@ class Simulation {
 
   EventCounts CountEvents() const {
     EventCounts counts = engine_counts_;
+    counts.insert(remediation_counts_.begin(), remediation_counts_.end());
     for (const SimulatedClient& client : clients_) {
       const std::optional<coordinator::RequestState> outcome =
           checker_.GetOutcome(client.GetRequestIndex());
@@ -309,6 +338,8 @@ class Simulation {
   uint32_t inspected_id_ = 0;
   bool is_healed_ = false;
   EventCounts engine_counts_;  // At the time of healing.
+  EventCounts remediation_counts_;
+  std::array<bool, kSimulatedCoordinatorCount> has_configured_code_{};  // By replica.
 };
 
 }  // namespace

@@ -138,6 +138,20 @@ TEST_F(SimulatorTest, DamagedCodeChangesNoTokenAndExcludesNoDevice) {
   RunSeeds(seeds, {"failed self-checks", "resumed answers", "recomputed tokens"});
 }
 
+TEST_F(SimulatorTest, StationOutlastsAttritionWithoutAnOperator) {
+  std::vector<uint64_t> seeds;
+  for (uint64_t seed = kFirstAttritionSeed; seeds.size() < kSeedsPerProfile / 2; ++seed) {
+    if (GenerateScenario(seed).profile == Profile::kAttrition) seeds.push_back(seed);
+  }
+  RunSeeds(seeds, {"re-encodings", "probations", "device takeovers"});
+}
+
+TEST_F(SimulatorTest, RemediationLosesNothingUnderAnyOtherFault) {
+  std::vector<uint64_t> seeds(kSeedsPerProfile);
+  std::iota(seeds.begin(), seeds.end(), kFirstAttritionSeed);
+  RunSeeds(seeds, {"re-encodings", "probations", "device takeovers", "wrong shares"});
+}
+
 TEST_F(SimulatorTest, SeedsReplayExactly) {
   const Simulator other_simulator;
   std::set<uint64_t> trace_hashes;

@@ -20,7 +20,7 @@ constexpr std::array kCounterFields = {
 
 DeviceReport DecodeDeviceReport(const proto::HeartbeatDevice& message) {
   DeviceReport report;
-  if (message.state() <= static_cast<uint32_t>(DeviceState::kExcluded)) {
+  if (message.state() <= static_cast<uint32_t>(DeviceState::kProbation)) {
     report.state = static_cast<DeviceState>(message.state());
   }
   report.loaded_shard_count = message.loaded_shard_count();
@@ -31,6 +31,7 @@ DeviceReport DecodeDeviceReport(const proto::HeartbeatDevice& message) {
     report.round_trip = Duration(message.round_trip_nanoseconds());
   }
   report.address = message.address();
+  if (message.has_tested_generation()) report.tested_generation = message.tested_generation();
   if (message.has_silence_nanoseconds()) {
     report.silence_time = Duration(message.silence_nanoseconds());
   }
@@ -52,6 +53,7 @@ proto::HeartbeatGenerator EncodeGeneratorStatus(const GeneratorStatus& status) {
     *device.mutable_board() = protocol::EncodeBoardReadings(report.board);
     if (report.round_trip) device.set_round_trip_nanoseconds(report.round_trip->count());
     device.set_address(report.address);
+    if (report.tested_generation) device.set_tested_generation(*report.tested_generation);
     if (report.silence_time) device.set_silence_nanoseconds(report.silence_time->count());
   }
   message.set_shard_count(status.shard_count);

@@ -14,16 +14,28 @@ bool IsShorter(std::optional<Duration> time, std::optional<Duration> other_time)
 
 // A device is rebuilding if any coordinator says so, and otherwise ready if any can use it. It is
 // excluded only once the exclusion is committed.
+DeviceState MergeDeviceStates(uint32_t slot, const SlotRecord& record,
+                              std::span<const CoordinatorView> views) {
+  const auto is_reported = [&](DeviceState state) {
+    return std::ranges::any_of(views, [&](const CoordinatorView& view) {
+      const std::vector<DeviceReport>& reports = view.report.generator.devices;
+      return slot < reports.size() && reports[slot].state == state;
+    });
+  };
+  if (record.is_on_probation && is_reported(DeviceState::kProbation))
+    return DeviceState::kProbation;
+  if (record.is_excluded || record.is_on_probation) return DeviceState::kExcluded;
+  if (is_reported(DeviceState::kRebuilding)) return DeviceState::kRebuilding;
+  return is_reported(DeviceState::kReady) ? DeviceState::kReady : DeviceState::kUnavailable;
+}
+
 DeviceReport MergeDeviceReports(uint32_t slot, const SlotRecord& record,
                                 std::span<const CoordinatorView> views) {
-  DeviceReport merged;
+  DeviceReport merged{.state = MergeDeviceStates(slot, record, views)};
   for (const CoordinatorView& view : views) {
     if (slot >= view.report.generator.devices.size()) continue;
     const DeviceReport& report = view.report.generator.devices[slot];
-    if (report.state == DeviceState::kRebuilding ||
-        (report.state == DeviceState::kReady && merged.state == DeviceState::kUnavailable)) {
-      merged.state = report.state;
-    }
+    merged.tested_generation = std::max(merged.tested_generation, report.tested_generation);
     merged.loaded_shard_count = std::max(merged.loaded_shard_count, report.loaded_shard_count);
     merged.missing_block_count += report.missing_block_count;
     merged.round_latency = std::max(merged.round_latency, report.round_latency);
@@ -34,7 +46,6 @@ DeviceReport MergeDeviceReports(uint32_t slot, const SlotRecord& record,
       merged.board = report.board;
     }
   }
-  if (record.is_excluded) merged.state = DeviceState::kExcluded;
   return merged;
 }
 
@@ -84,8 +95,14 @@ StationStatus BuildStationStatus(const RequestLogOptions& options, const Station
     ++(owner_id ? status.running_request_count : status.queued_request_count);
     if (owner_id && *owner_id < views.size()) ++status.coordinators[*owner_id].owned_request_count;
   }
+  for (const AdmissionRecord& admission : state.GetAdmissions()) {
+    if (!admission.is_coordinator || admission.node_id >= views.size()) continue;
+    uint32_t& generation = status.coordinators[admission.node_id].generation;
+    generation = std::max(generation, admission.generation);
+  }
   status.cluster_version = state.GetClusterVersion();
   status.maintenance = state.GetMaintenance();
+  status.spares = state.ListSpares();
   status.retained_request_count = state.GetFinishedRequests().size();
   return status;
 }

@@ -70,6 +70,7 @@ std::string FindMaintenanceReason(const RequestRecord& request, const Maintenanc
                                   std::span<const CoordinatorView> views) {
   if (request.IsHeldByModelChange(record)) return kModelChangeReason;
   if (request.IsHeldByDrain(record)) return "the station is drained for maintenance";
+  if (record.is_reencoding && !FindPauseReason(request, views).empty()) return kReencodingReason;
   if (request.owner_id || !AwaitsMaintenance(request, record, views)) return {};
   return request.HasLegacyMask() ? "the station is being upgraded" : kModelChangeReason;
 }

@@ -49,7 +49,7 @@ std::string DescribeOtherModel(const Digest& digest, const Digest& station_diges
 }  // namespace
 
 void MarkOtherModels(const MaintenanceRecord& record, std::vector<CoordinatorReport>& reports) {
-  if (record.is_switching_model) return;
+  if (record.is_switching_model || record.is_reencoding) return;
   const bool is_installed = record.model_digest != kNoModel;
   const std::vector<Digest> station_digests =
       is_installed ? std::vector{record.model_digest} : ListMajorityModels(reports);

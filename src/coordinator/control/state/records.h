@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/digest.h"
+#include "coordinator/control/state/admission_record.h"
 #include "coordinator/control/state/cluster_version.h"
 #include "coordinator/control/state/maintenance_record.h"
 #include "coordinator/generator/generator.h"
@@ -147,6 +148,7 @@ struct CoordinatorReport {
   Digest model_digest{};   // Zero while kUnavailable.
   uint32_t owned_request_count = 0;
   uint32_t self_check_failure_count = 0;  // Also known while kUnavailable.
+  uint32_t generation = 0;                // Of its latest admission. Set only in a StationStatus.
   // These two are from its last heartbeat, and empty while kUnavailable.
   GeneratorStatus generator;
   BoardReadings board;
@@ -176,6 +178,7 @@ struct StationStatus {
   uint32_t legacy_mask_request_count = 0;     // Of the active ones.
   uint32_t cluster_version = kMaxClusterVersion;
   MaintenanceRecord maintenance;
+  std::vector<SharedSpare> spares;      // Neither used up nor withdrawn; oldest first.
   bool is_coordinator_drained = false;  // This replica.
   uint32_t open_answer_count = 0;       // The streams and calls that wait on this replica.
   uint32_t open_held_answer_count = 0;  // Those of them that wait for `held_request_ids`.

@@ -92,6 +92,15 @@ Status StationState::ApplyRecordChange(KeyKind kind, const store::KeyChange& cha
     return {};
   }
   summary.has_slot_changes = true;
+  return ApplyBoardChange(kind, change);
+}
+
+Status StationState::ApplyBoardChange(KeyKind kind, const store::KeyChange& change) {
+  if (kind == KeyKind::kSpare) {
+    CODEDLM_ASSIGN_OR_RETURN(SpareRecord spare, DecodeSpare(change));
+    spares_[change.key] = std::make_shared<const SpareRecord>(std::move(spare));
+    return {};
+  }
   if (kind == KeyKind::kAdmission) {
     CODEDLM_ASSIGN_OR_RETURN(AdmissionRecord admission, DecodeAdmission(change));
     admissions_.push_back(std::move(admission));
@@ -237,13 +246,31 @@ SlotRecord StationState::GetSlotRecord(uint32_t slot) const {
   SlotRecord record{stored.generation, HasExclusion(slot, stored.generation),
                     stored.reinstatement_count};
   for (const AdmissionRecord& admission : admissions_) {
-    if (admission.action == AdmissionRecord::Action::kApproval && !admission.is_coordinator &&
-        admission.node_id == slot &&
+    if (admission.is_coordinator || admission.node_id != slot) continue;
+    if (admission.action == AdmissionRecord::Action::kApproval &&
         admission.generation == stored.generation - stored.reinstatement_count) {
       record.approved_key_fingerprint = admission.key_fingerprint;
     }
+    if (admission.action == AdmissionRecord::Action::kReinstatement &&
+        admission.generation == stored.generation) {
+      record.is_on_probation = admission.is_automatic && !record.is_excluded;
+    }
   }
   return record;
+}
+
+std::vector<SharedSpare> StationState::ListSpares() const {
+  std::map<std::pair<store::Revision, std::string>, SharedSpare> available_spares;
+  for (const auto& [key, spare] : spares_) {
+    const uint32_t admission_count =
+        std::ranges::count(admissions_, spare->key_fingerprint, &AdmissionRecord::key_fingerprint);
+    if (!spare->is_withdrawn && admission_count <= spare->admission_count)
+      available_spares[{GetKeyRevision(key), key}] = spare;
+  }
+  std::vector<SharedSpare> spares;
+  spares.reserve(available_spares.size());
+  for (const auto& [order, spare] : available_spares) spares.push_back(spare);
+  return spares;
 }
 
 std::vector<SlotRecord> StationState::GetSlotRecords(uint32_t device_count) const {

@@ -99,6 +99,7 @@ class StationState {
   SlotRecord GetSlotRecord(uint32_t slot) const;
   std::vector<SlotRecord> GetSlotRecords(uint32_t device_count) const;
   const std::vector<AdmissionRecord>& GetAdmissions() const { return admissions_; }  // Unordered.
+  std::vector<SharedSpare> ListSpares() const;  // As StationStatus::spares.
   NodeRecord GetNodeRecord(const NodeKey& node) const;
   bool HasExclusion(uint32_t slot, uint32_t generation) const;
   std::vector<ExclusionRecord> ListExclusions() const;  // Oldest first.
@@ -114,6 +115,7 @@ class StationState {
  private:
   // For the keys that are never deleted.
   Status ApplyRecordChange(KeyKind kind, const store::KeyChange& change, ChangeSummary& summary);
+  Status ApplyBoardChange(KeyKind kind, const store::KeyChange& change);
   Status ApplyRequestChange(const ParsedKey& key, const store::KeyChange& change, TimePoint time,
                             ChangeSummary& summary);
   Status ApplyIdempotencyChange(const store::KeyChange& change);
@@ -131,6 +133,7 @@ class StationState {
   std::map<std::string, store::Revision> start_revisions_;  // By user.
   std::map<uint32_t, SlotGeneration> slot_generations_;
   std::vector<AdmissionRecord> admissions_;
+  std::map<std::string, SharedSpare> spares_;                     // By key.
   std::map<std::pair<bool, uint32_t>, NodeRecord> node_records_;  // By the members of NodeKey.
   std::map<std::pair<store::Revision, std::string>, ExclusionRecord> exclusions_;
   std::map<std::string, ApiKeyRecord> api_keys_;

@@ -27,6 +27,7 @@ constexpr auto kKeyPatterns = std::to_array<std::pair<std::string_view, KeyKind>
     {kIdempotencyPrefix, KeyKind::kIdempotency},
     {"slot/", KeyKind::kSlot},
     {"admission/", KeyKind::kAdmission},
+    {"spare/", KeyKind::kSpare},
     {"node/", KeyKind::kNode},
     {"exclusion/", KeyKind::kExclusion},
     {"api_key/", KeyKind::kApiKey},
@@ -85,6 +86,36 @@ Result<Message> DecodeValue(const store::KeyChange& change) {
   Message message;
   if (!message.ParseFromArray(bytes.data(), bytes.size())) return MakeDamageError(change);
   return message;
+}
+
+proto::AdmissionValue MakeAdmissionValue(const AdmissionRecord& admission) {
+  proto::AdmissionValue value;
+  value.set_is_coordinator(admission.is_coordinator);
+  value.set_node_id(admission.node_id);
+  value.set_generation(admission.generation);
+  value.set_action(static_cast<proto::AdmissionValue::Action>(admission.action));
+  value.set_board_serial(admission.board_serial);
+  value.set_reason(admission.reason);
+  value.set_created_unix_seconds(admission.created_unix_seconds);
+  value.set_key_fingerprint(admission.key_fingerprint);
+  value.set_certificate(admission.certificate);
+  value.set_https_chain(admission.https_chain);
+  value.set_is_automatic(admission.is_automatic);
+  return value;
+}
+
+AdmissionRecord ReadAdmissionValue(const proto::AdmissionValue& value) {
+  return {.is_coordinator = value.is_coordinator(),
+          .node_id = value.node_id(),
+          .generation = value.generation(),
+          .action = static_cast<AdmissionRecord::Action>(value.action()),
+          .board_serial = value.board_serial(),
+          .reason = value.reason(),
+          .created_unix_seconds = value.created_unix_seconds(),
+          .key_fingerprint = value.key_fingerprint(),
+          .certificate = value.certificate(),
+          .https_chain = value.https_chain(),
+          .is_automatic = value.is_automatic()};
 }
 
 }  // namespace
@@ -323,36 +354,36 @@ Result<SlotGeneration> DecodeSlot(const store::KeyChange& change) {
 }
 
 store::Transaction::Put EncodeAdmission(const AdmissionRecord& admission) {
-  proto::AdmissionValue value;
-  value.set_is_coordinator(admission.is_coordinator);
-  value.set_node_id(admission.node_id);
-  value.set_generation(admission.generation);
-  value.set_action(static_cast<proto::AdmissionValue::Action>(admission.action));
-  value.set_board_serial(admission.board_serial);
-  value.set_reason(admission.reason);
-  value.set_created_unix_seconds(admission.created_unix_seconds);
-  value.set_key_fingerprint(admission.key_fingerprint);
-  value.set_certificate(admission.certificate);
-  value.set_https_chain(admission.https_chain);
   return EncodeValue(
       fmt::format("admission/{}/{}/{}", admission.is_coordinator ? "coordinator" : "device",
                   admission.node_id, admission.generation),
-      value);
+      MakeAdmissionValue(admission));
 }
 
 Result<AdmissionRecord> DecodeAdmission(const store::KeyChange& change) {
   CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::AdmissionValue>(change));
   if (!proto::AdmissionValue::Action_IsValid(value.action())) return MakeDamageError(change);
-  return AdmissionRecord{.is_coordinator = value.is_coordinator(),
-                         .node_id = value.node_id(),
-                         .generation = value.generation(),
-                         .action = static_cast<AdmissionRecord::Action>(value.action()),
-                         .board_serial = value.board_serial(),
-                         .reason = value.reason(),
-                         .created_unix_seconds = value.created_unix_seconds(),
-                         .key_fingerprint = value.key_fingerprint(),
-                         .certificate = value.certificate(),
-                         .https_chain = value.https_chain()};
+  return ReadAdmissionValue(value);
+}
+
+store::Transaction::Put EncodeSpare(const SpareRecord& spare) {
+  proto::SpareValue value;
+  value.set_board_serial(spare.board_serial);
+  value.set_key_fingerprint(spare.key_fingerprint);
+  value.set_admission_count(spare.admission_count);
+  value.set_is_withdrawn(spare.is_withdrawn);
+  for (const AdmissionRecord& approval : spare.coordinator_approvals)
+    *value.add_coordinator_approvals() = MakeAdmissionValue(approval);
+  return EncodeValue("spare/" + spare.key_fingerprint, value);
+}
+
+Result<SpareRecord> DecodeSpare(const store::KeyChange& change) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::SpareValue>(change));
+  SpareRecord spare{value.board_serial(), value.key_fingerprint(), value.admission_count(),
+                    value.is_withdrawn()};
+  for (const proto::AdmissionValue& approval : value.coordinator_approvals())
+    spare.coordinator_approvals.push_back(ReadAdmissionValue(approval));
+  return spare;
 }
 
 store::Transaction::Put EncodeNode(const NodeKey& node, const NodeRecord& record) {
@@ -469,6 +500,15 @@ store::Transaction::Put EncodeMaintenance(const MaintenanceRecord& record) {
   value.set_is_drained(record.is_drained);
   value.set_drain_count(record.drain_count);
   value.set_installation_error(record.installation_error);
+  for (const CodeChange& change : record.code_changes) {
+    proto::CodeChangeValue& stored = *value.add_code_changes();
+    stored.set_device_count(change.device_count);
+    stored.set_configured_data_shard_count(change.configured_data_shard_count);
+    stored.set_previous_data_shard_count(change.previous_data_shard_count);
+    stored.set_data_shard_count(change.data_shard_count);
+    stored.set_created_unix_seconds(change.created_unix_seconds);
+  }
+  value.set_is_reencoding(record.is_reencoding);
   return EncodeValue(kMaintenanceKey, value);
 }
 
@@ -477,13 +517,21 @@ Result<MaintenanceRecord> DecodeMaintenance(const store::KeyChange& change) {
   const std::optional<Digest> model_digest = ReadDigest(value.model_digest());
   const std::optional<Digest> next_model_digest = ReadDigest(value.next_model_digest());
   if (!model_digest || !next_model_digest) return MakeDamageError(change);
+  std::vector<CodeChange> code_changes;
+  for (const proto::CodeChangeValue& stored : value.code_changes()) {
+    code_changes.push_back({stored.device_count(), stored.configured_data_shard_count(),
+                            stored.previous_data_shard_count(), stored.data_shard_count(),
+                            stored.created_unix_seconds()});
+  }
   return MaintenanceRecord{*model_digest,
                            *next_model_digest,
                            value.installation_count(),
                            value.is_switching_model(),
                            value.is_drained(),
                            value.drain_count(),
-                           value.installation_error()};
+                           value.installation_error(),
+                           std::move(code_changes),
+                           value.is_reencoding()};
 }
 
 }  // namespace codedlm::coordinator

@@ -29,6 +29,7 @@
 //   slot/SLOT                SlotValue
 //   exclusion/SLOT/GENERATION  ExclusionValue, immutable
 //   admission/ROLE/ID/GENERATION  AdmissionValue, immutable
+//   spare/FINGERPRINT        SpareValue
 //   node/ROLE/ID             NodeValue
 //   api_key/USER             ApiKeyValue
 //   registry/NAME            RegistryEntryValue
@@ -64,6 +65,7 @@ enum class KeyKind {
   kSlot,
   kExclusion,
   kAdmission,
+  kSpare,
   kNode,
   kApiKey,
   kRegistry,
@@ -160,6 +162,9 @@ Result<ClusterVersionRecord> DecodeClusterVersion(const store::KeyChange& change
 Result<RetentionClock> DecodeRetentionClock(const store::KeyChange& change, TimePoint time);
 Result<SlotGeneration> DecodeSlot(const store::KeyChange& change);
 Result<AdmissionRecord> DecodeAdmission(const store::KeyChange& change);
+
+store::Transaction::Put EncodeSpare(const SpareRecord& spare);
+Result<SpareRecord> DecodeSpare(const store::KeyChange& change);
 Result<std::pair<NodeKey, NodeRecord>> DecodeNode(const store::KeyChange& change);
 Result<ExclusionRecord> DecodeExclusion(const store::KeyChange& change);
 Result<ApiKeyRecord> DecodeApiKey(const store::KeyChange& change);

@@ -1,0 +1,82 @@
+#include "api/remediation_format.h"
+
+#include <algorithm>
+
+#include "api/json_response.h"
+
+namespace codedlm::api {
+namespace {
+
+constexpr size_t kMaxListedActionCount = 32;
+
+struct AutomaticAction {
+  int64_t created_unix_seconds = 0;
+  std::string kind;
+  std::string node;
+  std::string message;
+};
+
+AutomaticAction DescribeAdmission(const coordinator::AdmissionRecord& admission) {
+  const std::string node = station::FormatNodeName(GetAdmittedNode(admission));
+  const std::string subject =
+      fmt::format("{} {}", admission.is_coordinator ? "coordinator" : "device", admission.node_id);
+  if (admission.action == coordinator::AdmissionRecord::Action::kReinstatement) {
+    return {admission.created_unix_seconds, "probation", node,
+            fmt::format("put {} on probation after a known-answer test", subject)};
+  }
+  return {admission.created_unix_seconds, "takeover", node,
+          fmt::format("replaced {} by the spare {}", subject, admission.board_serial)};
+}
+
+// Returns the latest ones by the coordinators' clocks, oldest first.
+Json ListAutomaticActions(const AdmissionPolicy& policy) {
+  std::vector<AutomaticAction> actions;
+  for (const coordinator::ExclusionRecord& exclusion : policy.status.exclusions) {
+    const uint32_t slot = exclusion.accusation.slot;
+    actions.push_back({exclusion.created_unix_seconds, "exclusion", fmt::format("device-{}", slot),
+                       fmt::format("excluded device {} for a wrong share", slot)});
+  }
+  for (const coordinator::AdmissionRecord& admission : policy.admissions) {
+    if (admission.is_automatic) actions.push_back(DescribeAdmission(admission));
+  }
+  for (const coordinator::CodeChange& change : policy.status.maintenance.code_changes) {
+    actions.push_back({change.created_unix_seconds, "reencoding", "",
+                       fmt::format("re-encoded the model from k = {} to k = {}",
+                                   change.previous_data_shard_count, change.data_shard_count)});
+  }
+  std::ranges::stable_sort(actions, {}, &AutomaticAction::created_unix_seconds);
+  Json body = Json::array();
+  for (const AutomaticAction& action :
+       std::span(actions).last(std::min(actions.size(), kMaxListedActionCount))) {
+    body.push_back({{"created", action.created_unix_seconds},
+                    {"kind", action.kind},
+                    {"node", FormatOptionalText(action.node)},
+                    {"message", action.message}});
+  }
+  return body;
+}
+
+}  // namespace
+
+Json FormatRemediation(const ApiOptions& options, const AdmissionPolicy& policy,
+                       int32_t device_margin) {
+  const coordinator::StationStatus& status = policy.status;
+  const auto count = static_cast<int32_t>(status.maintenance.GetDataShardCount(
+      options.config.device_count, options.config.data_shard_count));
+  const coordinator::SharedModel model = options.models->GetCurrentModel();
+  const bool can_reencode = model && model->code_limits.min_data_shard_count > 0 &&
+                            status.cluster_version >= coordinator::kClusterVersion5;
+  const int32_t min_count =
+      can_reencode ? static_cast<int32_t>(model->code_limits.min_data_shard_count) : count;
+  return {{"configured_k", options.config.data_shard_count},
+          {"min_k", min_count},
+          {"device_margin", device_margin + count - min_count},
+          {"spares", status.spares.size()},
+          {"secured_spares", std::ranges::count_if(status.spares,
+                                                   [](const coordinator::SharedSpare& spare) {
+                                                     return !spare->coordinator_approvals.empty();
+                                                   })},
+          {"actions", ListAutomaticActions(policy)}};
+}
+
+}  // namespace codedlm::api

@@ -1,0 +1,136 @@
+#include "coordinator/remediation/remediation_controller.h"
+
+#include <gmock/gmock.h>
+
+#include "coordinator/control/log/upgrade_fixture.h"
+#include "coordinator/remediation/spare_mutations.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RemediationControllerTest : public UpgradeFixture {
+ protected:
+  void StartControllers(const std::vector<uint32_t>& ids = {0, 1, 2}) {
+    options_.refusal_timeout = 20s;
+    UpgradeCoordinators(ids);
+    for (const uint32_t id : ids) StartController(id);
+  }
+
+  void StartController(uint32_t id) {
+    GetGenerator(id).status.shard_count = 1;
+    controllers_[id] = std::make_unique<RemediationController>(
+        RemediationController::Options{
+            .code = *coding::Code::Create(kTestDeviceCount, 2, 1),
+            .board_failure_timeout = 10s,
+            .refusal_timeout = options_.refusal_timeout,
+            .get_code_limits =
+                [] {
+                  return CodeLimits{1, 1};
+                },
+            .get_engine_data_shard_count = [this] { return engine_count_; },
+            .plan_takeover = [](const SpareRecord& spare, NodeKey node)
+                -> Result<std::vector<AdmissionRecord>> { return MakeApprovals(spare, node); }},
+        loops_[id], GetLog(id));
+  }
+
+  static std::vector<AdmissionRecord> MakeApprovals(const SpareRecord& spare, NodeKey node) {
+    return {{.is_coordinator = node.is_coordinator,
+             .node_id = node.id,
+             .generation = 1,
+             .key_fingerprint = spare.key_fingerprint}};
+  }
+
+  void KillDevices(uint32_t count) {
+    for (const auto& [id, controller] : controllers_)
+      std::fill_n(GetGenerator(id).status.devices.begin(), count, DeviceReport());
+  }
+
+  Status Commit(Mutation mutation) {
+    return AwaitResult<Status>(
+        [&](auto on_done) { GetLog(0).CommitCommand({"test"}, mutation, on_done); });
+  }
+
+  MaintenanceRecord GetRecord() { return *GetLog(0).GetMaintenanceRecord(); }
+
+  uint32_t engine_count_ = 2;
+  std::map<uint32_t, std::unique_ptr<RemediationController>> controllers_;
+};
+
+TEST_F(RemediationControllerTest, RequestWaitsForAReencodingBeyondTheRefusalTimeout) {
+  StartControllers();
+  const RequestSpec spec = MakeSpec(100);
+  const Stream& stream = OpenStream(0, SubmitRequest(0, spec));
+  KillDevices(2);
+  SetPauseReason("too few devices");
+  RunFor(300);
+  EXPECT_EQ(stream.outcome, std::nullopt);
+  EXPECT_EQ(stream.pause_reason, kReencodingReason);
+  EXPECT_EQ(GetRecord().code_changes.size(), 1);
+
+  engine_count_ = 1;
+  SetPauseReason("");
+  ExpectFullAnswer(stream, spec);
+  EXPECT_TRUE(RunUntil([&] { return !GetRecord().is_reencoding; }));
+}
+
+TEST_F(RemediationControllerTest, RequestIsRefusedIfTheNewCodeLosesItsQuorumToo) {
+  StartControllers();
+  KillDevices(2);
+  SetPauseReason("too few devices");
+  ASSERT_TRUE(RunUntil([&] { return GetRecord().is_reencoding; }));
+  const Stream& stream = OpenStream(0, SubmitRequest(0, MakeSpec(100)));
+  KillDevices(3);
+  RunFor(45);
+  EXPECT_EQ(stream.outcome, RequestState::kRefused);
+}
+
+TEST_F(RemediationControllerTest, CoordinatorThatWakesWithOutdatedReportsRaisesNoK) {
+  StartControllers();
+  RunFor(100);
+  loops_[2].PauseTasks();
+  for (const uint32_t id : {0, 1})
+    std::fill_n(GetGenerator(id).status.devices.begin(), 2, DeviceReport());
+  ASSERT_TRUE(RunUntil([&] { return GetRecord().is_reencoding; }));
+  loops_[2].ResumeTasks();
+  RunFor(10);
+  EXPECT_EQ(GetRecord().code_changes.size(), 1);
+}
+
+TEST_F(RemediationControllerTest, WaitsForClusterVersion5) {
+  StartControllers({0, 1});
+  KillDevices(2);
+  RunFor(60);
+  EXPECT_THAT(GetRecord().code_changes, ::testing::IsEmpty());
+  EXPECT_FALSE(Commit(MakeSpareUpdate({"serial", "key"})).IsOk());
+  StartControllers({2});
+  KillDevices(2);
+  EXPECT_TRUE(RunUntil([&] { return GetRecord().is_reencoding; }));
+}
+
+TEST_F(RemediationControllerTest, OneSpareTakesOverOneSlot) {
+  StartControllers();
+  ASSERT_TRUE(Commit(MakeSpareUpdate({"serial", "key"})).IsOk());
+  KillDevices(2);
+  RunFor(30);
+  ASSERT_EQ(GetLog(1).GetAdmissions().size(), 1);
+  EXPECT_TRUE(GetLog(1).GetAdmissions()[0].is_automatic);
+  EXPECT_EQ(GetGenerator(1).slots[0].approved_key_fingerprint, "key");
+  EXPECT_THAT(GetLog(1).GetStationStatus().spares, ::testing::IsEmpty());
+}
+
+TEST_F(RemediationControllerTest, WithdrawnOrUnsecuredSpareTakesOverNoNode) {
+  StartControllers();
+  SpareRecord spare{"serial", "key"};
+  ASSERT_TRUE(Commit(MakeSpareUpdate(spare)).IsOk());
+  EXPECT_EQ(Commit(MakeSpareTakeover(MakeApprovals(spare, {true, 2}), {})).GetCode(),
+            StatusCode::kConflict);
+  spare.is_withdrawn = true;
+  ASSERT_TRUE(Commit(MakeSpareUpdate(spare)).IsOk());
+  EXPECT_EQ(Commit(MakeSpareTakeover(MakeApprovals(spare, {false, 2}), {})).GetCode(),
+            StatusCode::kConflict);
+}
+
+}  // namespace
+}  // namespace codedlm::coordinator

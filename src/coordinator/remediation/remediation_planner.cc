@@ -1,0 +1,174 @@
+#include "coordinator/remediation/remediation_planner.h"
+
+#include <algorithm>
+
+namespace codedlm::coordinator {
+namespace {
+
+// A device reconnects within this time after its generation has changed.
+constexpr Duration kReconnectionTime = std::chrono::seconds(3);
+// A higher k only gains capacity, so it waits for this many failure timeouts.
+constexpr int kReturnTimeoutFactor = 6;
+
+bool IsConvicted(const SlotRecord& record) { return record.is_excluded || record.is_on_probation; }
+
+// The devices that a quorum can draw on, under one of DevicePool's two rules.
+struct DeviceSupply {
+  // The largest k that has a quorum.
+  int32_t GetMaxCount() const { return device_count - liar_count; }
+
+  int32_t device_count = 0;
+  int32_t liar_count = 0;  // That a quorum must allow for.
+};
+
+struct DeviceSupplies {
+  int32_t GetMaxCount() const { return std::max(strict.GetMaxCount(), probation.GetMaxCount()); }
+
+  DeviceSupply strict;     // Without the devices on probation.
+  DeviceSupply probation;  // With them.
+};
+
+// Counts the devices whose timers satisfy `is_counted`. One that was convicted less than
+// `grace_time` ago still counts as in use.
+template <typename Predicate>
+DeviceSupplies CountDevices(const RemediationView& view, Predicate is_counted,
+                            Duration grace_time = {}) {
+  const auto max_faulty_count = static_cast<int32_t>(view.code.GetMaxFaultyCount());
+  DeviceSupplies supplies{{0, max_faulty_count}, {0, max_faulty_count}};
+  for (uint32_t slot = 0; slot < view.devices.size(); ++slot) {
+    const SlotRecord& record = view.status.slots[slot];
+    if (IsConvicted(record) && supplies.strict.liar_count > 0) --supplies.strict.liar_count;
+    if (!is_counted(view.devices[slot])) continue;
+    const bool is_in_use = !IsConvicted(record) || view.devices[slot].convicted_time < grace_time;
+    supplies.strict.device_count += is_in_use ? 1 : 0;
+    supplies.probation.device_count += is_in_use || record.is_on_probation ? 1 : 0;
+  }
+  return supplies;
+}
+
+DeviceSupplies CountPresentDevices(const RemediationView& view, Duration max_absent_time,
+                                   Duration grace_time = {}) {
+  return CountDevices(
+      view, [&](const NodeTimers& timers) { return timers.absent_time < max_absent_time; },
+      grace_time);
+}
+
+// Returns the largest k that outvotes the remaining liars and lets one device reboot. For that
+// margin it gives up no request length; it does so only for a quorum. The result can be below 1.
+int32_t FindBestCount(const RemediationView& view, const DeviceSupplies& supplies) {
+  const auto configured_count = static_cast<int32_t>(view.code.GetDataShardCount());
+  const auto configured_margin =
+      static_cast<int32_t>(view.code.GetDeviceCount() - view.code.GetQuorumSize(0));
+  auto count = static_cast<int32_t>(view.limits.min_lossless_count);
+  for (const DeviceSupply& supply : {supplies.strict, supplies.probation}) {
+    const int32_t margin = std::min(std::max(supply.liar_count, 1), configured_margin);
+    count = std::max(count, supply.GetMaxCount() - margin);
+  }
+  return std::min({count, supplies.GetMaxCount(), configured_count});
+}
+
+void AdvanceNodeTimers(Duration elapsed, uint32_t generation, bool is_present, NodeTimers& timers) {
+  // A new board gets the whole timeout.
+  const bool is_new = std::exchange(timers.generation, generation) != generation;
+  timers.absent_time = is_present || is_new ? Duration() : timers.absent_time + elapsed;
+  timers.present_time = is_present ? timers.present_time + elapsed : Duration();
+}
+
+}  // namespace
+
+void AdvanceTimers(Duration elapsed, RemediationView& view) {
+  const StationStatus& status = view.status;
+  view.coordinators.resize(status.coordinators.size());
+  view.devices.resize(status.devices.size());
+  // The operator may switch boards off in a drained station.
+  if (status.maintenance.is_drained) elapsed = {};
+  for (uint32_t id = 0; id < view.coordinators.size(); ++id) {
+    AdvanceNodeTimers(elapsed, status.coordinators[id].generation,
+                      status.coordinators[id].state != CoordinatorState::kUnavailable,
+                      view.coordinators[id]);
+  }
+  // Devices report only to a coordinator that has loaded a model.
+  for (uint32_t slot = 0; status.shard_count > 0 && slot < view.devices.size(); ++slot) {
+    const DeviceReport& report = status.devices[slot];
+    const SlotRecord& record = status.slots[slot];
+    NodeTimers& timers = view.devices[slot];
+    const bool is_present = IsConvicted(record) ? report.round_trip.has_value()
+                                                : report.state != DeviceState::kUnavailable;
+    AdvanceNodeTimers(elapsed, record.generation, is_present, timers);
+    timers.convicted_time = IsConvicted(record) ? timers.convicted_time + elapsed : Duration();
+  }
+}
+
+// A spare comes after half the timeout, so that it prevents a re-encoding.
+std::vector<NodeKey> ListFailedNodes(const RemediationView& view) {
+  const auto has_failed = [&](const NodeTimers& timers) {
+    return 2 * timers.absent_time >= view.board_failure_timeout;
+  };
+  std::vector<NodeKey> nodes;
+  for (uint32_t id = 0; id < view.coordinators.size(); ++id) {
+    if (has_failed(view.coordinators[id])) nodes.push_back({true, id});
+  }
+  std::vector<NodeKey> excluded_nodes;
+  for (uint32_t slot = 0; slot < view.devices.size(); ++slot) {
+    const DeviceReport& report = view.status.devices[slot];
+    if (report.state == DeviceState::kExcluded) {
+      if (view.status.slots[slot].is_excluded || has_failed(view.devices[slot]))
+        excluded_nodes.push_back({false, slot});
+    } else if (has_failed(view.devices[slot]) && !report.round_trip) {
+      nodes.push_back({false, slot});
+    }
+  }
+  // The end of one of the first f exclusions raises the quorum before the spare has its shards.
+  const uint32_t convicted_count = std::ranges::count_if(view.status.slots, IsConvicted);
+  const int32_t ready_count =
+      std::ranges::count(view.status.devices, DeviceState::kReady, &DeviceReport::state);
+  if (convicted_count > view.code.GetMaxFaultyCount() ||
+      std::cmp_greater(ready_count, view.GetDataShardCount() + view.code.GetMaxFaultyCount() -
+                                        convicted_count)) {
+    nodes.insert(nodes.end(), excluded_nodes.begin(), excluded_nodes.end());
+  }
+  return nodes;
+}
+
+std::optional<uint32_t> ChooseProbationSlot(const RemediationView& view) {
+  const DeviceSupplies supplies = CountPresentDevices(view, kReconnectionTime);
+  if (std::cmp_greater(supplies.GetMaxCount(), view.GetDataShardCount())) return std::nullopt;
+  std::vector<uint32_t> slots;
+  for (uint32_t slot = 0; slot < view.devices.size(); ++slot) {
+    const SlotRecord& record = view.status.slots[slot];
+    if (record.IsProbationCandidate() &&
+        view.status.devices[slot].tested_generation == record.generation) {
+      slots.push_back(slot);
+    }
+  }
+  // The larger quorum takes up the first f devices on probation.
+  if (slots.empty() ||
+      supplies.probation.GetMaxCount() + std::ssize(slots) <= supplies.strict.GetMaxCount()) {
+    return std::nullopt;
+  }
+  return slots.front();
+}
+
+// A device counts towards a lower k only after a long absence, and towards a higher one only after
+// a longer presence. One that reboots or flaps therefore changes nothing.
+uint32_t ChooseDataShardCount(const RemediationView& view) {
+  const auto count = static_cast<int32_t>(view.GetDataShardCount());
+  const auto min_count = static_cast<int32_t>(view.limits.min_data_shard_count);
+  if (min_count == 0 || view.status.maintenance.is_switching_model) return count;
+  const Duration timeout = view.board_failure_timeout;
+  const int32_t upper_count = FindBestCount(view, CountPresentDevices(view, timeout, timeout));
+  // Without a code that fits, the devices keep their shards for the return of the others.
+  if (upper_count < min_count) return std::max(count, min_count);
+  const int32_t lower_count =
+      FindBestCount(view, CountDevices(view, [&](const NodeTimers& timers) {
+                      return timers.present_time >= kReturnTimeoutFactor * timeout;
+                    }));
+  return std::clamp(count, std::max(lower_count, min_count), upper_count);
+}
+
+bool IsQuorumLost(const RemediationView& view) {
+  return std::cmp_less(CountPresentDevices(view, view.refusal_timeout).GetMaxCount(),
+                       view.GetDataShardCount());
+}
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,81 @@
+"""A station without a technician re-encodes itself, and uses excluded devices on probation."""
+
+from health_support import exclude_liar, run_client
+from load_tool.processes import wait_until
+from station_checks import run_checked_traffic
+
+SEVEN_DEVICES = ("--devices", 7, "-k", 4, "-f", 1, "--faulty-devices")
+
+
+def wait_for_status(station, condition, description):
+    def find_status():
+        return next(filter(condition, station.fetch_statuses()), None)
+
+    return wait_until(find_status, description)
+
+
+def wait_for_code(station, k):
+    def has_code(status):
+        reasons = [reason["code"] for reason in status["health_reasons"]]
+        return status["code"]["k"] == k and not {"reencoding", "paused"} & set(reasons)
+
+    return wait_for_status(station, has_code, f"the station serves with k = {k}")
+
+
+def list_actions(status, kind):
+    return [action for action in status["remediation"]["actions"] if action["kind"] == kind]
+
+
+def test_station_reencodes_through_a_power_cut_and_returns_to_its_code(launch_station):
+    station = launch_station(
+        *SEVEN_DEVICES, "--coordinator-option", "board_failure_timeout_seconds=2"
+    )
+    with run_checked_traffic(station) as traffic:
+        traffic.apply_fault("kill", "device:0,1,2")
+        wait_for_status(station, lambda status: status["code"]["k"] == 2, "a re-encoding starts")
+        survivors = [*station.coordinators, *station.devices[3:]]
+        station.kill_nodes(survivors)
+        for node in survivors:
+            station.start_node(node)
+        status = wait_for_code(station, 2)
+        traffic.wait_for_tokens()
+        assert "code_reduced" in [reason["code"] for reason in status["health_reasons"]]
+        assert status["remediation"]["configured_k"] == 4
+        assert "re-encoded the model from k = 4 to k = 2" in run_client(station, "status").stdout
+
+        traffic.apply_fault("restart", "device:stopped")
+        wait_for_code(station, 4)
+        traffic.wait_for_tokens()
+    assert traffic.history.excluded_devices == []
+
+
+def test_glitched_devices_serve_on_probation_until_a_second_wrong_share(launch_station):
+    station = launch_station(*SEVEN_DEVICES)
+    for device in station.devices[:2]:
+        exclude_liar(station, device)
+        station.set_device_fault(device, "lie", {"mode": "none"})
+    assert list_actions(station.fetch_statuses()[0], "probation") == []
+
+    with run_checked_traffic(station) as traffic:
+        traffic.apply_fault("kill", "device:6")
+        status = wait_for_status(
+            station,
+            lambda status: (
+                [device["state"] for device in status["devices"][:2]] == 2 * ["probation"]
+            ),
+            "both excluded devices are on probation",
+        )
+        traffic.apply_fault("kill", "device:5")
+        traffic.wait_for_tokens()
+        reasons = [(reason["code"], reason["node"]) for reason in status["health_reasons"]]
+        assert ("device_probation", "device-0") in reasons
+        assert [exclusion["is_on_probation"] for exclusion in status["exclusions"]] == [True, True]
+
+        traffic.apply_fault("restart", "device:5")
+        traffic.apply_fault("lie", "device:0", mode="off_by_one", seed=1)
+        status = wait_for_status(
+            station, lambda status: len(status["exclusions"]) == 3, "device 0 is excluded again"
+        )
+        traffic.wait_for_tokens()
+    assert len({exclusion["evidence_file"] for exclusion in status["exclusions"]}) == 3
+    assert len(list_actions(status, "probation")) == 2
