@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/physical_memory.h"
 #include "cli/command.h"
 #include "reference_stream/reference_stream.h"
 
@@ -13,10 +14,6 @@ struct ReferenceOptions {
   size_t thread_count = GetAvailableCpuCount();
   reference_stream::ReferenceStreamOptions stream;
 };
-
-uint64_t GetPhysicalMemoryBytes() {
-  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-}
 
 Status RunReference(const ReferenceOptions& options) {
   CODEDLM_ASSIGN_OR_RETURN(const model::Model model, model::Model::Open(options.model_directory));
@@ -32,6 +29,9 @@ CommandRegistration::Action DefineReference(CLI::App& command) {
       ->check(CLI::Range(1, 1024));
   command.add_option("--cache-bytes", options->stream.cache_bytes,
                      "Memory for the attention cache; default: an eighth of physical memory");
+  command.add_flag("--verify", options->stream.verifies_answers,
+                   "Each line is a request, a tab and an answer, which is computed like a prompt. "
+                   "The output ends after the first token that differs");
   command.add_flag("--logits", options->stream.prints_logits,
                    "Also print every position's logits, in units of 2^-16");
   command

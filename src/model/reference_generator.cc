@@ -4,6 +4,7 @@
 #include <deque>
 #include <list>
 #include <optional>
+#include <ranges>
 #include <unordered_map>
 #include <utility>
 
@@ -55,9 +56,7 @@ class PrefixCache {
 struct Sequence {
   explicit Sequence(const KvLayout& layout) : cache(layout) {}
 
-  std::span<const TokenId> GetAnswer() const {
-    return std::span(tokens).subspan(job.prompt.size());
-  }
+  std::span<const TokenId> GetKnownTokens() const { return std::span(tokens).first(known_count); }
   // `block_index` follows the block that `prefix_name` names.
   Digest ComputeBlockName(size_t block_index) const {
     const std::span block_tokens(&tokens[block_index * kBlockPositions], kBlockPositions);
@@ -66,7 +65,9 @@ struct Sequence {
 
   ReferenceJob job;
   std::optional<sampling::TokenSampler> sampler;
-  std::vector<TokenId> tokens;  // The prompt, then the answer so far.
+  // The prompt, the answer so far, and the rest of the expected answer.
+  std::vector<TokenId> tokens;
+  size_t known_count = 0;  // Of the first two.
   SequenceCache cache;
   Digest prefix_name{};  // Of the last full block.
   bool is_finished = false;
@@ -124,6 +125,11 @@ class ReferenceGenerator::Scheduler {
       sequence.job = std::move(waiting_.front());
       sequence.tokens = sequence.job.prompt;
       sequence.sampler.emplace(codec_, sequence.job.parameters, sequence.tokens.size());
+      sequence.known_count = sequence.tokens.size();
+      // The last token of an answer is no input.
+      std::ranges::copy(std::views::take(sequence.job.expected_answer,
+                                         sequence.job.parameters.max_token_count - 1),
+                        std::back_inserter(sequence.tokens));
       waiting_.pop_front();
     }
   }
@@ -131,7 +137,7 @@ class ReferenceGenerator::Scheduler {
   // The last token is never taken from the cache, because its logits are needed.
   void ReuseCachedBlocks(Sequence& sequence) {
     for (size_t begin = sequence.cache.GetPositionCount();
-         begin % kBlockPositions == 0 && begin + kBlockPositions < sequence.tokens.size();
+         begin % kBlockPositions == 0 && begin + kBlockPositions < sequence.known_count;
          begin += kBlockPositions) {
       const Digest name = sequence.ComputeBlockName(begin / kBlockPositions);
       std::shared_ptr<Block> block = prefix_cache_.FindBlock(name);
@@ -148,19 +154,18 @@ class ReferenceGenerator::Scheduler {
     size_t free_row_count = kMaxRowsPerStep;
     for (Sequence& sequence : running_) {
       if (free_row_count == 0) break;
-      const bool needs_all_logits = sequence.job.on_logits != nullptr;
-      if (needs_all_logits) {
-        free_row_count = std::min(free_row_count, kMaxRowsWithAllLogits);
-      } else {
-        ReuseCachedBlocks(sequence);
-      }
+      if (!sequence.job.on_logits) ReuseCachedBlocks(sequence);
       const size_t begin = sequence.cache.GetPositionCount();
-      const size_t end = std::min(sequence.tokens.size(), begin + free_row_count);
+      const bool is_in_prompt = begin < sequence.job.prompt.size();
+      const size_t limit = is_in_prompt ? sequence.job.prompt.size() : sequence.tokens.size();
+      const bool needs_all_logits = sequence.job.on_logits || (!is_in_prompt && limit > begin + 1);
+      if (needs_all_logits) free_row_count = std::min(free_row_count, kMaxRowsWithAllLogits);
+      const size_t end = std::min(limit, begin + free_row_count);
       free_row_count -= end - begin;
       sequence.cache.StartChunk(end - begin);
       chunks_.push_back({.tokens = std::span(sequence.tokens).subspan(begin, end - begin),
                          .first_position = static_cast<uint32_t>(begin),
-                         .needs_logits = end == sequence.tokens.size(),
+                         .needs_logits = end == limit,
                          .needs_all_logits = needs_all_logits});
       scheduled_.push_back(&sequence);
     }
@@ -217,23 +222,29 @@ class ReferenceGenerator::Scheduler {
       sequence.prefix_name = sequence.ComputeBlockName(block);
       prefix_cache_.AddBlock(sequence.prefix_name, sequence.cache.GetSealedBlock(block));
     }
-    if (job.on_logits) {
-      for (uint32_t row = 0; row < chunk.tokens.size(); ++row) {
-        job.on_logits(chunk.first_position + row,
-                      pass_.GetLogits(chunk_index).subspan(row * vocabulary_size, vocabulary_size));
+    if (!chunk.needs_logits && !chunk.needs_all_logits) return;
+    // AppendToken can invalidate chunk.tokens.
+    const size_t end = sequence.cache.GetPositionCount();
+    std::span<const int32_t> logits = pass_.GetLogits(chunk_index);
+    for (size_t position = end - logits.size() / vocabulary_size;
+         position < end && !sequence.is_finished; ++position) {
+      const std::span row = logits.first(vocabulary_size);
+      logits = logits.subspan(vocabulary_size);
+      if (job.on_logits) job.on_logits(static_cast<uint32_t>(position), row);
+      if (position + 1 == sequence.known_count) {
+        AppendToken(sequence, sequence.sampler->SampleToken(row, sequence.GetKnownTokens()));
       }
     }
-    if (!chunk.needs_logits) return;
-    AppendToken(sequence, sequence.sampler->SampleToken(
-                              pass_.GetLogits(chunk_index).last(vocabulary_size), sequence.tokens));
   }
 
   static void AppendToken(Sequence& sequence, const sampling::SampledToken& sampled) {
     const ReferenceJob& job = sequence.job;
-    sequence.tokens.push_back(sampled.token);
+    if (sequence.known_count == sequence.tokens.size()) sequence.tokens.push_back(sampled.token);
+    const TokenId expected_token =
+        std::exchange(sequence.tokens[sequence.known_count++], sampled.token);
     if (job.on_token) job.on_token(sampled);
-    sequence.is_finished = sampled.finish_reason.has_value();
-    const std::span answer = sequence.GetAnswer();
+    sequence.is_finished = sampled.finish_reason.has_value() || sampled.token != expected_token;
+    const std::span answer = sequence.GetKnownTokens().subspan(job.prompt.size());
     if (sequence.is_finished) job.on_answer({answer.begin(), answer.end()});
   }
 

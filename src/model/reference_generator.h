@@ -17,6 +17,10 @@ namespace codedlm::model {
 struct ReferenceJob {
   std::vector<TokenId> prompt;               // Not empty, and each token below vocabulary_size.
   sampling::InferenceParameters parameters;  // prompt.size() + max_token_count <= context_length.
+  // Optional, not together with on_head_input, and each token below vocabulary_size. These tokens
+  // are computed in chunks like a prompt, which is faster than one by one. They change no token of
+  // the answer, but it ends after the first token that differs from them.
+  std::vector<TokenId> expected_answer;
   // Optional. Receives, in order, the logits that follow the token at each position of the prompt
   // and of the answer except its last.
   std::function<void(uint32_t position, std::span<const int32_t> logits)> on_logits;

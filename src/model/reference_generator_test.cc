@@ -55,6 +55,36 @@ TEST_P(ReferenceGeneratorTest, BatchingAndPrefixReuseDoNotChangeAnswers) {
   }
 }
 
+TEST_P(ReferenceGeneratorTest, ExpectedAnswerChangesNoTokenAndEndsAtTheFirstDifference) {
+  const Tokens prompt = DrawTokens(70);
+  const Tokens reference = GenerateAlone(prompt, 150, 3);
+  size_t step_count = 0;
+  const auto generate = [&](Tokens expected_answer) {
+    Tokens answer;
+    generator_.AddJob({.prompt = prompt,
+                       .parameters = {.max_token_count = 150, .sampling = {.seed = 3}},
+                       .expected_answer = std::move(expected_answer),
+                       .on_answer = [&](Tokens tokens) { answer = std::move(tokens); }});
+    for (step_count = 0; generator_.GetUnfinishedJobCount() > 0; ++step_count) {
+      EXPECT_TRUE(generator_.RunStep().IsOk());
+    }
+    return answer;
+  };
+  // These come first, so that the later jobs would find their blocks if those had wrong names.
+  for (const size_t index : {0, 1, 57, 58, 128, 129, 148, 149}) {
+    Tokens wrong_answer = reference;
+    wrong_answer[index] = wrong_answer[index] == 0 ? 1 : 0;
+    EXPECT_EQ(generate(wrong_answer), Tokens(reference.data(), reference.data() + index + 1));
+  }
+  EXPECT_EQ(generate({reference.begin(), reference.begin() + 40}), reference);
+  EXPECT_EQ(generate(reference), reference);
+  EXPECT_EQ(step_count, 3U);
+  Tokens longer_prompt = prompt;
+  longer_prompt.insert(longer_prompt.end(), reference.begin(), reference.end() - 5);
+  EXPECT_EQ(generator_.GenerateTokens(longer_prompt, 5, {.seed = 3}),
+            Tokens(reference.end() - 5, reference.end()));
+}
+
 TEST_P(ReferenceGeneratorTest, EqualBlocksAfterDifferentPrefixesAreNotShared) {
   Tokens prompt = DrawTokens(140);
   generator_.GenerateTokens(prompt, 1, {});

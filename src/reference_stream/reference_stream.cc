@@ -42,6 +42,29 @@ double ComputeLogProbability(std::span<const int32_t> logits, TokenId token) {
   return (logits[token] - maximum) * kUnit - std::log(sum);
 }
 
+// Removes the tab and the answer from the end of `text`, and returns the answer's tokens.
+Result<std::vector<TokenId>> TakeExpectedAnswer(std::string_view& text, size_t vocabulary_size) {
+  const size_t tab_index = text.rfind('\t');
+  const Result<Json> answer =
+      ParseJsonObject(tab_index == std::string_view::npos ? "" : text.substr(tab_index + 1));
+  if (!answer.IsOk() || !GetMember(*answer, "token_ids").is_array()) {
+    return Status(StatusCode::kInvalidArgument,
+                  R"(--verify needs a tab and {"token_ids": [...]} after the request)");
+  }
+  std::vector<TokenId> tokens;
+  for (const Json& token : answer->at("token_ids")) {
+    if (!token.is_number_unsigned()) {
+      return MakeError(StatusCode::kInvalidArgument, "'token_ids' has {}, which is no token",
+                       AbbreviateJson(token));
+    }
+    // The answer then continues token by token, and so differs from this one.
+    if (token.get<uint64_t>() >= vocabulary_size) break;
+    tokens.push_back(token.get<TokenId>());
+  }
+  text = text.substr(0, tab_index);
+  return tokens;
+}
+
 class ReferenceStream {
  public:
   ReferenceStream(const ReferenceStreamOptions& options, model::ReferenceGenerator generator,
@@ -82,6 +105,12 @@ class ReferenceStream {
       return MakeError(StatusCode::kResourceExhausted, "the line is longer than {} bytes",
                        LineReader::kMaxLineSize);
     }
+    model::ReferenceJob job;
+    if (options_.verifies_answers) {
+      CODEDLM_ASSIGN_OR_RETURN(
+          job.expected_answer,
+          TakeExpectedAnswer(text, generator_.GetTextCodec().GetVocabularySize()));
+    }
     CODEDLM_ASSIGN_OR_RETURN(line.request,
                              request::ParseCompletionRequest(text, generator_.GetTextCodec()));
     const request::CompletionRequest& request = line.request;
@@ -94,7 +123,8 @@ class ReferenceStream {
                        "--logits would print up to {} values; the limit is {}", logit_count,
                        kMaxPrintedLogits);
     }
-    model::ReferenceJob job = {.prompt = request.prompt_tokens, .parameters = request.parameters};
+    job.prompt = request.prompt_tokens;
+    job.parameters = request.parameters;
     if (options_.prints_logits || options_.prints_perplexity) {
       job.on_logits = [this, &line](uint32_t position, std::span<const int32_t> logits) {
         RecordLogits(position, logits, line);

@@ -12,6 +12,8 @@ namespace codedlm::reference_stream {
 
 struct ReferenceStreamOptions {
   uint64_t cache_bytes = model::ReferenceGenerator::kDefaultCacheBytes;
+  // Each request is followed by a tab and an answer line, which becomes its expected_answer.
+  bool verifies_answers = false;
   bool prints_logits = false;
   uint32_t logit_stride = 1;  // Only the logits of positions that are multiples of it are printed.
   bool prints_perplexity = false;

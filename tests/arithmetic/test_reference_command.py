@@ -84,3 +84,16 @@ def test_logit_stride_selects_positions(tiny_model):
     (all_rows,) = run_reference(tiny_model, make_line(), "--logits")[1]
     (some_rows,) = run_reference(tiny_model, make_line(), "--logits", "--logit-stride=5")[1]
     assert some_rows["logits"] == all_rows["logits"][::5]
+
+
+def test_verify_repeats_a_right_answer_and_ends_a_wrong_one_with_the_right_token(tiny_model):
+    line = make_line(max_tokens=150, seed=4, presence_penalty=1)
+    [answer] = run_reference(tiny_model, line)[1]
+    tokens = answer["token_ids"]
+    claims = [tokens, [], [*tokens[:70], tokens[70] ^ 1, *tokens[71:]], [*tokens[:5], 512], [-1]]
+    lines = [f"{line}\t{json.dumps({'token_ids': claim})}" for claim in claims]
+    result, answers = run_reference(tiny_model, "\n".join([*lines, line]), "--verify")
+    assert answers[:4] == [answer, answer, {"token_ids": tokens[:71]}, answer]
+    assert "-1, which is no token" in answers[4]["error"]["message"]
+    assert "needs a tab" in answers[5]["error"]["message"]
+    assert result.returncode == 1

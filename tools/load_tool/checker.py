@@ -17,13 +17,26 @@ def compute_reference_answers(model_directory: Path, bodies: list[JsonObject]) -
     return [json.loads(line)["token_ids"] for line in output.splitlines()]
 
 
+def _verify_answers(model_directory: Path, clients: list[ClientHistory]) -> list[list[int]]:
+    """Returns the reference's answers, each at least up to its first difference."""
+    bodies = [client.body | {"max_tokens": len(client.token_ids)} for client in clients]
+    command = (get_binary_path(), "reference", "--model", model_directory)
+    if "--verify" not in run_command(*command, "--help"):  # Version 0.4.0.
+        return compute_reference_answers(model_directory, bodies)
+    lines = (
+        f"{json.dumps(body)}\t{json.dumps({'token_ids': client.token_ids})}\n"
+        for body, client in zip(bodies, clients, strict=True)
+    )
+    output = run_command(*command, "--verify", input_text="".join(lines))
+    return [json.loads(line)["token_ids"] for line in output.splitlines()]
+
+
 def find_violations(history: RunHistory, model_directory: Path) -> list[str]:
     """Returns one line for each broken promise. A refusal breaks none."""
     answered = [client for client in history.clients if client.token_ids]
     # Requests with a common prefix become neighbors, so the reference still has it in its cache.
     answered.sort(key=lambda client: client.body["prompt"])
-    bodies = [client.body | {"max_tokens": len(client.token_ids)} for client in answered]
-    expected_answers = compute_reference_answers(model_directory, bodies)
+    expected_answers = _verify_answers(model_directory, answered)
     return [
         *_compare_answers(answered, expected_answers),
         *check_outcomes(history.clients),
