@@ -65,7 +65,7 @@ set(modules
   coordinator_node
   cli
   testing/bit_flips testing/fakes testing/faulty_device testing/device_fixtures testing/emulator
-    testing/simulator testing/store_simulator testing/tls)
+    testing/qemu_tracer testing/simulator testing/store_simulator testing/tls)
 foreach(module IN LISTS modules)
   add_subdirectory(src/${module})
 endforeach()
