@@ -8,7 +8,8 @@ set(packaging_directory ${PROJECT_SOURCE_DIR}/packaging)
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME main)
 install(TARGETS codedlm DESTINATION bin)
 install(TARGETS codedlm-faulty-device DESTINATION bin COMPONENT faulty)
-install(PROGRAMS ${packaging_directory}/codedlm-install-node DESTINATION sbin)
+install(PROGRAMS ${packaging_directory}/codedlm-install-node ${packaging_directory}/codedlm-tune-board
+        DESTINATION sbin)
 file(GLOB units CONFIGURE_DEPENDS ${packaging_directory}/*.service ${packaging_directory}/*.path)
 install(FILES ${units} DESTINATION lib/systemd/system)
 install(FILES ${packaging_directory}/60-codedlm.conf DESTINATION lib/sysctl.d)
@@ -42,7 +43,7 @@ set(CPACK_DEBIAN_MAIN_PACKAGE_CONTROL_EXTRA
     ${packaging_directory}/debian/postrm)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
 # Only coordinators run etcd. Early releases of 3.4 cannot force a new cluster after a learner.
-set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS "etcd-server (>= 3.4.23)")
+set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS "etcd-server (>= 3.4.23), ethtool")
 if(CMAKE_CROSSCOMPILING)
   # dpkg-shlibdeps knows only the host's packages, so the caller passes the dependencies.
   set(CPACK_DEBIAN_PACKAGE_ARCHITECTURE arm64)
