@@ -138,7 +138,7 @@ void AddBoardMetrics(MetricSet& metrics, const std::string& node, const BoardRea
               8e-6);
   add_reading("node_certificate_expiry_timestamp_seconds", "Expiry of the HTTPS certificate.",
               board.certificate_expiry_unix_seconds, 1);
-  add_reading("node_link_down_count", "Losses of the link's carrier in the last hour.",
+  add_reading("node_link_down_count", "Losses of the link's carrier in the last 15 minutes.",
               board.link_down_count, 1);
   add_reading("node_link_error_ratio", "Damaged frames among the recently received ones.",
               board.link_errors_per_million_frames, 1e6);

@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <array>
 #include <condition_variable>
-#include <fstream>
 
 #include "base/busy_time.h"
 #include "base/file.h"
+#include "base/sysfs.h"
 #include "base/version.h"
 
 namespace codedlm {
@@ -21,29 +21,12 @@ constexpr uint64_t kPeriodsPerProbe = 5;
 // A probe that has run for this long is reported without waiting for its end.
 constexpr Duration kHungProbeAge = std::chrono::seconds(10);
 
-std::optional<int64_t> ReadIntegerFile(const std::filesystem::path& path) {
-  int64_t value = 0;
-  return std::ifstream(path) >> value ? std::optional(value) : std::nullopt;
-}
-
 std::optional<int32_t> ReadHighestTemperature(const std::filesystem::path& thermal_directory) {
   std::optional<int64_t> highest;
   for (const std::filesystem::path& zone : ListReadableEntries(thermal_directory)) {
-    highest = std::max(highest, ReadIntegerFile(zone / "temp"));
+    highest = std::max(highest, ReadSysfsInteger(zone / "temp"));
   }
   return highest;
-}
-
-// Rounds are nearly all of a board's traffic, so the interface that has received most carries them.
-std::optional<uint32_t> ReadLinkSpeed(const std::filesystem::path& net_directory) {
-  std::pair<std::optional<int64_t>, std::optional<int64_t>> busiest;  // Bytes and speed.
-  for (const std::filesystem::path& interface : ListReadableEntries(net_directory)) {
-    if (interface.filename() == "lo") continue;
-    busiest = std::max(busiest, {ReadIntegerFile(interface / "statistics/rx_bytes"),
-                                 ReadIntegerFile(interface / "speed")});
-  }
-  // A virtual interface reports -1.
-  return busiest.second > 0 ? busiest.second : std::nullopt;
 }
 
 // Overwrites the file in place, so that the file system's journal is not written too.
@@ -73,7 +56,8 @@ std::optional<Duration> SyncTimeWindow::GetUpperQuartile() const {
 
 BoardMonitor::BoardMonitor(BoardMonitorOptions options)
     : options_(std::move(options)),
-      readings_{.version = std::string(GetVersion())},
+      link_(options_.sysfs_class_directory / "net"),
+      readings_{.version = std::string(GetVersion()), .memory_bytes = options_.memory_bytes},
       thread_([this](const std::stop_token& stop) { RunMeasurements(stop); }) {}
 
 BoardReadings BoardMonitor::GetReadings() const {
@@ -102,15 +86,15 @@ void BoardMonitor::RunMeasurements(const std::stop_token& stop) {
 }
 
 void BoardMonitor::ReadSensors() {
-  const std::filesystem::path& sysfs = options_.sysfs_class_directory;
-  const std::optional<int32_t> temperature = ReadHighestTemperature(sysfs / "thermal");
-  const auto link_speed = options_.uses_network ? ReadLinkSpeed(sysfs / "net") : std::nullopt;
+  BoardReadings readings = readings_;  // Only this thread writes it.
+  if (options_.uses_network) link_.UpdateReadings(std::chrono::steady_clock::now(), readings);
   std::error_code error;
   const uint64_t free_bytes = std::filesystem::space(options_.data_directory, error).available;
+  readings.disk_free_bytes = error ? std::nullopt : std::optional(free_bytes);
+  readings.temperature_millicelsius =
+      ReadHighestTemperature(options_.sysfs_class_directory / "thermal");
   const std::lock_guard lock(mutex_);
-  readings_.temperature_millicelsius = temperature;
-  readings_.link_mbit_per_second = link_speed;
-  readings_.disk_free_bytes = error ? std::nullopt : std::optional(free_bytes);
+  readings_ = std::move(readings);
 }
 
 void BoardMonitor::ProbeDisk() {

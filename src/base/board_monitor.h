@@ -8,6 +8,7 @@
 
 #include "base/board_readings.h"
 #include "base/event_loop.h"
+#include "base/link_monitor.h"
 
 namespace codedlm {
 
@@ -26,6 +27,7 @@ class SyncTimeWindow {
 struct BoardMonitorOptions {
   std::filesystem::path data_directory;  // Gets the file "disk-probe".
   bool uses_network = true;              // False for a station on the loopback interface.
+  std::optional<uint64_t> memory_bytes;  // The node's budget, which is only passed on.
   std::filesystem::path sysfs_class_directory = "/sys/class";
   Duration period = std::chrono::seconds(2);
 };
@@ -45,6 +47,7 @@ class BoardMonitor {
   void ProbeDisk();
 
   const BoardMonitorOptions options_;
+  LinkMonitor link_;
   mutable std::mutex mutex_;  // Guards the next three members.
   BoardReadings readings_;
   SyncTimeWindow sync_times_;

@@ -21,12 +21,12 @@ struct BoardReadings {
   std::optional<uint32_t> link_mbit_per_second;
   // Of a coordinator's HTTPS certificate from the cooperative.
   std::optional<int64_t> certificate_expiry_unix_seconds;
-  // How often that interface lost its carrier in the last hour, and the share of its incoming
-  // frames that were damaged in the last minutes. See LinkWindow.
+  // How often that interface lost its carrier, and the share of its incoming frames that were
+  // damaged, in the last kLinkHistoryDuration.
   std::optional<uint32_t> link_down_count;
   std::optional<uint32_t> link_errors_per_million_frames;
   bool has_energy_efficient_ethernet = false;  // Whether both ends of the link have enabled it.
-  std::optional<uint64_t> memory_bytes;        // The node's budget; see LimitMemoryBudget.
+  std::optional<uint64_t> memory_bytes;        // The node's budget; see FitMemoryBudget.
   std::optional<uint64_t> busy_microseconds;   // Since the node's start; see GetBusyTime.
 };
 

@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "coordinator_node/coordinator_process.h"
+#include "station/board_fit.h"
 
 namespace codedlm::cli {
 namespace {
@@ -11,7 +12,7 @@ CommandRegistration::Action DefineCoordinator(CLI::App& command) {
       ->required();
   return [config_path]() -> Status {
     CODEDLM_ASSIGN_OR_RETURN(const station::CoordinatorConfig config,
-                             station::LoadCoordinatorConfig(*config_path));
+                             station::ConfigureCoordinatorProcess(*config_path));
     return coordinator_node::RunCoordinator(config);
   };
 }

@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "device/device_process.h"
+#include "station/board_fit.h"
 #include "station/transports.h"
 
 namespace codedlm::cli {
@@ -13,7 +14,7 @@ CommandRegistration::Action DefineDeviceCommand(CLI::App& command) {
   command.add_option("--config", *config_file, "The device's configuration file")->required();
   return [config_file]() -> Status {
     CODEDLM_ASSIGN_OR_RETURN(const station::DeviceConfig config,
-                             station::LoadDeviceConfig(*config_file));
+                             station::ConfigureDeviceProcess(*config_file));
     net::AsioEventLoop loop;
     CODEDLM_ASSIGN_OR_RETURN(const auto transport, station::ConnectToCoordinators(loop, config));
     return device::RunDevice(config, loop, *transport);

@@ -2,7 +2,6 @@
 
 #include "base/board_monitor.h"
 #include "base/heap_trimmer.h"
-#include "base/physical_memory.h"
 #include "base/thread_pool.h"
 #include "device/device.h"
 #include "protocol/device_memory.h"
@@ -16,12 +15,12 @@ Status RunDevice(const station::DeviceConfig& config, net::AsioEventLoop& loop,
                      "memory_bytes is {}, but a device needs {} before any shard",
                      config.memory_bytes, protocol::kDeviceOverheadBytes);
   }
-  CODEDLM_RETURN_IF_ERROR(CheckPhysicalMemory(config.memory_bytes));
   const HeapTrimmer trimmer(loop, config.memory_bytes - protocol::kDeviceOverheadBytes / 4);
   ThreadPool pool(config.thread_count);
   DiskDeviceStorage storage(config.data_directory);
-  const BoardMonitor board(
-      {config.data_directory, !net::IsLoopbackHost(config.coordinators[0].host)});
+  const BoardMonitor board({config.data_directory,
+                            !net::IsLoopbackHost(config.coordinators[0].host),
+                            config.memory_bytes});
   Device device(loop, transport, storage,
                 {.slot = config.id,
                  .coordinator_count = static_cast<uint32_t>(config.coordinators.size()),

@@ -1,7 +1,6 @@
 #include "launcher/core_list.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <charconv>
@@ -15,16 +14,6 @@ bool ParseNumber(std::string_view text, uint32_t& value) {
 }
 
 }  // namespace
-
-std::vector<uint32_t> ListAllowedCores() {
-  cpu_set_t mask;
-  CODEDLM_CHECK(sched_getaffinity(0, sizeof(mask), &mask) == 0);
-  std::vector<uint32_t> cores;
-  for (uint32_t core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &mask)) cores.push_back(core);
-  }
-  return cores;
-}
 
 Result<std::vector<uint32_t>> ParseCoreList(std::string_view text,
                                             const std::vector<uint32_t>& allowed_cores) {

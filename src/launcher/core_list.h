@@ -8,9 +8,6 @@
 
 namespace codedlm::launcher {
 
-// Returns the CPUs that this thread may run on.
-std::vector<uint32_t> ListAllowedCores();
-
 // Parses a list such as "0-3,8", in its order. Every core must be in `allowed_cores`. An empty
 // `text` selects all of those.
 Result<std::vector<uint32_t>> ParseCoreList(std::string_view text,

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "base/physical_memory.h"
 #include "base/thread_pool.h"
 #include "launcher/namespace_network.h"
 #include "station/config_parser.h"
@@ -104,16 +103,7 @@ Status SetNodeOptions(const LocalStationOptions& options, const std::vector<uint
       std::set(cores.begin(), cores.begin() + node_count).size() == node_count) {
     spec.device_options.insert("busy_poll_microseconds", kPinnedBusyPollMicroseconds);
   }
-  const auto memory_bytes = static_cast<int64_t>(GetPhysicalMemoryBytes());
   spec.coordinator_options = spec.device_options;
-  const station::MemorySplit split = spec.SplitMemory();
-  if (GetPhysicalMemoryBytes() < split.coordinator_bytes) {
-    spec.coordinator_options.insert("memory_bytes", memory_bytes);
-  }
-  if (GetPhysicalMemoryBytes() < split.device_bytes) {
-    spec.device_options.insert("memory_bytes", memory_bytes);
-    spec.coordinator_options.insert("device_memory_bytes", memory_bytes);
-  }
   spec.coordinator_options.insert("model_directory",
                                   std::filesystem::absolute(options.model_directory).string());
   spec.coordinator_options.insert("link_mbit_per_s", int64_t{options.link_mbit_per_s.value_or(0)});

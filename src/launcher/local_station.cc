@@ -6,6 +6,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/cpu_cores.h"
 #include "base/file.h"
 #include "base/thread_pool.h"
 #include "launcher/core_list.h"

@@ -5,6 +5,7 @@
 
 #include "base/program.h"
 #include "device/device_process.h"
+#include "station/board_fit.h"
 #include "station/transports.h"
 #include "testing/faulty_device/fault_injector.h"
 
@@ -21,7 +22,7 @@ Status ApplyFaultFile(const std::filesystem::path& path, FaultInjector& injector
 
 Status RunFaultyDevice(const std::filesystem::path& config_file) {
   CODEDLM_ASSIGN_OR_RETURN(const station::DeviceConfig config,
-                           station::LoadDeviceConfig(config_file));
+                           station::ConfigureDeviceProcess(config_file));
   net::AsioEventLoop loop;
   CODEDLM_ASSIGN_OR_RETURN(const auto transport, station::ConnectToCoordinators(loop, config));
   FaultInjector injector(loop, *transport, config.id);
