@@ -6,6 +6,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/bytes.h"
 #include "kernels/instruction_set_fixture.h"
 
 namespace codedlm::kernels {

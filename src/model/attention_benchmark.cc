@@ -79,6 +79,7 @@ void MeasureAttention(benchmark::State& state) {
     }
   } while (byte_count < static_cast<size_t>(state.range(3)) * 1'000'000);
   std::vector<KvLayerView> views;
+  views.reserve(layers.size());
   for (RandomLayer& layer : layers) {
     views.push_back(layer.GetView((views.size() + 1) % (sealed_count + 1) != 0));
   }
