@@ -56,6 +56,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 ## The attention cache
 
 - [coded-attention](coded-attention.md): coded, resident or replicated attention
+- [narrow-attention](narrow-attention.md): the arithmetic and the kernels of 5-bit keys and 4-bit values
 - [cache-shares](cache-shares.md): storing and checking coded blocks
 - [cache-repair](cache-repair.md): who rebuilds a lost share
 - [cache-admission](cache-admission.md): dividing memory between three owners
