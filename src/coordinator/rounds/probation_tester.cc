@@ -71,7 +71,7 @@ void ProbationTester::SendRound(uint32_t slot, uint32_t matrix_index) {
   request.set_lane(kTestLane);
   request.set_first_open_round_id(test.round_id);
   request.set_is_background(true);
-  request.set_input_row_count(1);
+  request.set_input_part_count(1);
   request.mutable_share_tiles()->Resize(static_cast<int>(slot), 0);
   request.add_share_tiles(1);
   proto::WeightRound& work = *request.mutable_weights();
