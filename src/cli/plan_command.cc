@@ -58,25 +58,14 @@ void PrintBudget(const coordinator::MemoryPlan& plan) {
 }
 
 void PrintLoad(const coordinator::MemoryPlan& plan, const PlanOptions& options) {
-  const uint64_t session_blocks =
-      std::max(1U, coordinator::CountReservedBlocks(options.token_count));
-  const uint64_t owner_sessions =
-      std::min<uint64_t>({DivideRoundingUp(options.session_count, plan.coordinator_count),
-                          plan.session_capacity / plan.coordinator_count,
-                          plan.block_capacity / plan.coordinator_count / session_blocks});
-  const uint64_t admitted_count =
-      std::min<uint64_t>(options.session_count, owner_sessions * plan.coordinator_count);
-  const uint64_t owner_blocks = owner_sessions * session_blocks;
-  // Each owner is also the standby of as many sessions.
-  const uint64_t copy_count = plan.coordinator_count > 1 ? 2 : 1;
+  const coordinator::LoadEstimate load =
+      plan.EstimateLoad(options.session_count, options.token_count);
   fmt::print("{} sessions of {} tokens: {} run at once and {} wait\n", options.session_count,
-             options.token_count, admitted_count, options.session_count - admitted_count);
-  PrintBytes("cache shares on each device",
-             admitted_count * session_blocks * plan.block_share_bytes);
-  PrintBytes("metadata on each coordinator", copy_count * owner_blocks * plan.block_metadata_bytes);
-  PrintBytes("plain cache of one owner's sessions", owner_blocks * plan.block_value_bytes);
-  PrintBytes("resident budget of that owner",
-             plan.GetResidentBudget(copy_count * owner_blocks, copy_count * owner_sessions));
+             options.token_count, load.admitted_count, options.session_count - load.admitted_count);
+  PrintBytes("cache shares on each device", load.share_bytes);
+  PrintBytes("metadata on each coordinator", load.metadata_bytes);
+  PrintBytes("plain cache of one owner's sessions", load.value_bytes);
+  PrintBytes("resident budget of that owner", load.resident_budget_bytes);
 }
 
 void PrintSpeed(const coordinator::SpeedEstimate& speed) {

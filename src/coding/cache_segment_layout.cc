@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "coding/attention_weights.h"
 #include "coding/packed_integers.h"
 #include "coding/simd.h"
 #include "kernels/attention.h"
@@ -42,6 +43,12 @@ void ForEachValueRun(const CacheSegmentLayout& layout, size_t kv_head, Visitor v
   }
 }
 
+std::span<int8_t> GetSegmentBuffer(const CacheSegmentLayout& layout) {
+  thread_local Buffer<int8_t> segments;
+  segments.resize(layout.segment_count * layout.GetSegmentLength());
+  return segments;
+}
+
 }  // namespace
 
 CacheSegmentLayout::CacheSegmentLayout(const Code& code, const model::ModelConfig& model_config)
@@ -53,11 +60,13 @@ CacheSegmentLayout::CacheSegmentLayout(const Code& code, const model::ModelConfi
       value_part_length(RoundUp(value_channels * model::kBlockPositions * config.kv_head_count,
                                 kGroupValueCount)) {}
 
-void CacheSegmentLayout::SplitLayer(ByteView layer_values, std::span<int8_t> segments) const {
-  const model::KvLayout kv_layout(config);
+std::span<const int8_t> CacheSegmentLayout::SplitLayer(uint32_t block_index,
+                                                       ByteView layer_values) const {
+  const model::KvLayout kv_layout = GetBlockLayout(block_index);
   CODEDLM_CHECK(layer_values.size() == kv_layout.GetLayerValueSize());
-  CODEDLM_CHECK(segments.size() == segment_count * GetSegmentLength());
-  if (segments.size() != layer_values.size()) std::ranges::fill(segments, 0);
+  const std::span<int8_t> segments = GetSegmentBuffer(*this);
+  if (segments.size() != 2 * config.GetKeySize() * model::kBlockPositions)
+    std::ranges::fill(segments, 0);
   const int8_t* tiles = ViewElements<int8_t>(layer_values).data();
   alignas(64) PlainTile storage;
   const std::span tile(storage.data(), kernels::GetTileSize(config.head_size));
@@ -65,18 +74,21 @@ void CacheSegmentLayout::SplitLayer(ByteView layer_values, std::span<int8_t> seg
     CopyShortRun(&tile[tile_index], count, &segments[segment_index]);
   };
   for (size_t kv_head = 0; kv_head < config.kv_head_count; ++kv_head) {
-    kernels::UnpackKeyTile(tiles + kv_layout.GetKeyTileOffset(kv_head), tile);
+    kv_layout.UnpackKeys(tiles, kv_head, tile);
     ForEachKeyRun(*this, kv_head, copy_run);
-    kernels::UnpackValueTile(tiles + kv_layout.GetValueTileOffset(kv_head), tile);
+    kv_layout.UnpackValues(tiles, kv_head, tile);
     kernels::RunVectorized([&] { ForEachValueRun(*this, kv_head, copy_run); });
   }
+  return segments;
 }
 
-void CacheSegmentLayout::JoinLayer(std::span<const int8_t> segments,
+void CacheSegmentLayout::JoinLayer(uint32_t block_index, std::span<const int32_t> wide_segments,
                                    std::span<uint8_t> layer_values) const {
-  const model::KvLayout kv_layout(config);
+  const model::KvLayout kv_layout = GetBlockLayout(block_index);
   CODEDLM_CHECK(layer_values.size() == kv_layout.GetLayerValueSize());
-  CODEDLM_CHECK(segments.size() == segment_count * GetSegmentLength());
+  const std::span<int8_t> segments = GetSegmentBuffer(*this);
+  CODEDLM_CHECK(wide_segments.size() == segments.size());
+  ConvertValues(wide_segments.data(), segments.size(), segments.data());
   auto* tiles = reinterpret_cast<int8_t*>(layer_values.data());
   alignas(64) PlainTile storage;
   const std::span tile(storage.data(), kernels::GetTileSize(config.head_size));
@@ -85,10 +97,31 @@ void CacheSegmentLayout::JoinLayer(std::span<const int8_t> segments,
   };
   for (size_t kv_head = 0; kv_head < config.kv_head_count; ++kv_head) {
     ForEachKeyRun(*this, kv_head, copy_run);
-    kernels::PackKeyTile(tile, tiles + kv_layout.GetKeyTileOffset(kv_head));
+    kv_layout.PackKeys(tile, kv_head, tiles);
     kernels::RunVectorized([&] { ForEachValueRun(*this, kv_head, copy_run); });
-    kernels::PackValueTile(tile, tiles + kv_layout.GetValueTileOffset(kv_head));
+    kv_layout.PackValues(tile, kv_head, tiles);
   }
+}
+
+// Devices of release 0.4.0, which run no model with a narrow cache, read plain weights.
+Bytes CacheSegmentLayout::EncodeWeights(std::span<const uint16_t> weights, size_t row_count) const {
+  return config.has_narrow_cache ? EncodeAttentionWeights(weights, row_count)
+                                 : CopyBytes(ViewBytes(weights));
+}
+
+std::optional<std::span<const uint16_t>> CacheSegmentLayout::DecodeWeights(
+    ByteView input, size_t row_count, size_t block_count) const {
+  const size_t count = row_count * config.head_count * block_count * model::kBlockPositions;
+  if (!config.has_narrow_cache) {
+    if (input.size() != count * sizeof(uint16_t)) return std::nullopt;
+    return ViewElements<uint16_t>(input);
+  }
+  if (count > kMaxRoundWeightCount || !AreAttentionWeightsValid(input, row_count, count))
+    return std::nullopt;
+  thread_local Buffer<uint16_t> weights;
+  weights.resize(count);
+  DecodeAttentionWeights(input, row_count, weights);
+  return weights;
 }
 
 }  // namespace codedlm::coding

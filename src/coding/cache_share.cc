@@ -41,10 +41,8 @@ uint32_t ReadPartOffset(ByteView block_share, size_t part) {
   return LoadUnaligned<uint32_t>(&block_share[GetTableEntryOffset(part)]);
 }
 
-// Records that `part` starts at the current end of `block_share`.
-void WritePartOffset(size_t part, Bytes& block_share) {
-  StoreUnaligned(static_cast<uint32_t>(block_share.size()),
-                 &block_share[GetTableEntryOffset(part)]);
+void WritePartOffset(size_t part, size_t offset, Bytes& block_share) {
+  StoreUnaligned(static_cast<uint32_t>(offset), &block_share[GetTableEntryOffset(part)]);
 }
 
 // Returns parts [first_part, first_part + part_count) of each of `block_shares`.
@@ -67,9 +65,9 @@ Bytes ConcatenateParts(std::span<const ByteView> parts) {
   return bytes;
 }
 
-// Returns the width that holds every coded int8 value of `role`.
-uint32_t GetRoleWidth(const Code& code, uint32_t role) {
-  return code.IsParityRole(role) ? 8 + std::bit_width(code.GetRowNorm(role)) : 8;
+// Returns the width that holds every value that `role` encodes from values of `plain_width` bits.
+uint32_t GetRoleWidth(const Code& code, uint32_t role, uint32_t plain_width) {
+  return plain_width + (code.IsParityRole(role) ? std::bit_width(code.GetRowNorm(role)) : 0);
 }
 
 // Encodes one packed group of the segments at a time.
@@ -111,51 +109,95 @@ class GroupEncoder {
 }  // namespace
 
 CacheCodec::CacheCodec(const Code& code, const model::ModelConfig& config)
-    : code_(code), layout_(code, config) {
-  for (uint32_t slot = 0; slot < code.GetDeviceCount(); ++slot) {
-    size_t size = GetHeaderSize();
-    for (uint32_t layer = 0; layer < config.layer_count; ++layer) {
-      size += ComputePackedSizeBound(layout_.GetSegmentLength(),
-                                     GetRoleWidth(code, GetLayerRole(layer, slot)));
-    }
-    block_share_size_bound_ = std::max(block_share_size_bound_, size);
+    : code_(code),
+      layout_(code, config),
+      share_size_bounds_{ComputeShareSizeBound(0), ComputeShareSizeBound(1)} {}
+
+size_t CacheCodec::ComputeShareSizeBound(uint32_t block_index) const {
+  const model::KvLayout kv_layout = layout_.GetBlockLayout(block_index);
+  std::array<size_t, kMaxDeviceCount> layer_sizes;  // By role.
+  for (uint32_t role = 0; role < code_.GetDeviceCount(); ++role) {
+    layer_sizes[role] = ComputePackedSizeBound(layout_.key_part_length,
+                                               GetRoleWidth(code_, role, kv_layout.GetKeyBits())) +
+                        ComputePackedSizeBound(layout_.value_part_length,
+                                               GetRoleWidth(code_, role, kv_layout.GetValueBits()));
   }
+  size_t bound = 0;
+  for (uint32_t slot = 0; slot < code_.GetDeviceCount(); ++slot) {
+    size_t size = GetHeaderSize();
+    for (uint32_t layer = 0; layer < layout_.config.layer_count; ++layer)
+      size += layer_sizes[GetLayerRole(layer, slot)];
+    bound = std::max(bound, size);
+  }
+  return bound;
 }
 
-Bytes CacheCodec::EncodeBlockShare(std::span<const ByteView> layer_values, uint32_t slot) const {
-  return std::move(EncodeBlockShares(layer_values, MakeSlotMask(slot))[slot]);
+Bytes CacheCodec::EncodeBlockShare(std::span<const ByteView> layer_values, uint32_t slot,
+                                   uint32_t block_index) const {
+  return std::move(EncodeBlockShares(layer_values, MakeSlotMask(slot), block_index)[slot]);
 }
 
 std::vector<Bytes> CacheCodec::EncodeBlockShares(std::span<const ByteView> layer_values,
-                                                 SlotMask slots) const {
+                                                 SlotMask slots, uint32_t block_index) const {
   CODEDLM_CHECK(layer_values.size() == layout_.config.layer_count);
-  CODEDLM_CHECK((slots & ~code_.GetAllSlots()) == 0 && block_share_size_bound_ <= UINT32_MAX);
+  std::vector<Bytes> shares = StartBlockShares(slots, block_index);
+  for (uint32_t layer = 0; layer < layer_values.size(); ++layer)
+    AppendLayer(block_index, layer, layer_values[layer], shares);
+  return shares;
+}
+
+std::vector<Bytes> CacheCodec::StartBlockShares(SlotMask slots, uint32_t block_index) const {
+  const size_t size_bound = GetBlockShareSizeBound(block_index);
+  CODEDLM_CHECK((slots & ~code_.GetAllSlots()) == 0 && size_bound <= UINT32_MAX);
   std::vector<Bytes> shares(code_.GetDeviceCount());
   ForEachSlot(slots, [&](uint32_t slot) {
-    shares[slot].reserve(block_share_size_bound_);
+    shares[slot].reserve(size_bound);
     shares[slot].resize(GetHeaderSize());
     StoreUnaligned(MakeHeader(code_, layout_.config, slot), shares[slot].data());
+    WritePartOffset(0, GetHeaderSize(), shares[slot]);
   });
-  size_t part = 0;
-  const auto start_part = [&] {
-    ForEachSlot(slots, [&](uint32_t slot) { WritePartOffset(part, shares[slot]); });
-    ++part;
-  };
-  const size_t segment_length = layout_.GetSegmentLength();
-  Buffer<int8_t> segments(layout_.segment_count * segment_length);
-  GroupEncoder encoder(code_);
-  for (uint32_t layer = 0; layer < layer_values.size(); ++layer) {
-    layout_.SplitLayer(layer_values[layer], segments);
-    for (size_t begin = 0; begin < segment_length; begin += kGroupValueCount) {
-      if (begin == 0 || begin == layout_.key_part_length) start_part();
-      encoder.LoadGroups(&segments[begin], segment_length);
-      ForEachSlot(slots, [&](uint32_t slot) {
-        encoder.AppendCodedGroup(GetLayerRole(layer, slot), shares[slot]);
-      });
-    }
-  }
-  start_part();
   return shares;
+}
+
+void CacheCodec::AppendLayer(uint32_t block_index, uint32_t layer, ByteView layer_values,
+                             std::span<Bytes> shares) const {
+  SlotMask slots = 0;
+  for (uint32_t slot = 0; slot < shares.size(); ++slot) {
+    if (!shares[slot].empty()) slots |= MakeSlotMask(slot);
+  }
+  const auto value_offsets = EncodeLayer(block_index, layer, layer_values, slots, shares);
+  ForEachSlot(slots, [&](uint32_t slot) {
+    WritePartOffset(kPartsPerLayer * layer + 1, value_offsets[slot], shares[slot]);
+    WritePartOffset(kPartsPerLayer * layer + 2, shares[slot].size(), shares[slot]);
+  });
+}
+
+std::vector<uint64_t> CacheCodec::ComputeLayerChecksums(uint32_t block_index, uint32_t layer,
+                                                        ByteView layer_values) const {
+  thread_local std::array<Bytes, kMaxDeviceCount> parts;
+  for (Bytes& part : parts) part.clear();
+  EncodeLayer(block_index, layer, layer_values, code_.GetAllSlots(), parts);
+  std::vector<uint64_t> checksums(code_.GetDeviceCount());
+  for (size_t slot = 0; slot < checksums.size(); ++slot)
+    checksums[slot] = kernels::ComputeChecksum(parts[slot]);
+  return checksums;
+}
+
+std::array<size_t, kMaxDeviceCount> CacheCodec::EncodeLayer(uint32_t block_index, uint32_t layer,
+                                                            ByteView layer_values, SlotMask slots,
+                                                            std::span<Bytes> outputs) const {
+  const size_t segment_length = layout_.GetSegmentLength();
+  const std::span<const int8_t> segments = layout_.SplitLayer(block_index, layer_values);
+  GroupEncoder encoder(code_);
+  std::array<size_t, kMaxDeviceCount> value_offsets{};
+  for (size_t begin = 0; begin < segment_length; begin += kGroupValueCount) {
+    encoder.LoadGroups(&segments[begin], segment_length);
+    ForEachSlot(slots, [&](uint32_t slot) {
+      if (begin == layout_.key_part_length) value_offsets[slot] = outputs[slot].size();
+      encoder.AppendCodedGroup(GetLayerRole(layer, slot), outputs[slot]);
+    });
+  }
+  return value_offsets;
 }
 
 Status CacheCodec::ValidateBlockShare(ByteView block_share, uint32_t slot) const {
@@ -181,7 +223,7 @@ Status CacheCodec::ValidateBlockShare(ByteView block_share, uint32_t slot) const
       const Result<uint32_t> width = ValidatePackedIntegers(
           block_share.subspan(begin, end - begin),
           part % kPartsPerLayer == 0 ? layout_.key_part_length : layout_.value_part_length);
-      if (width.IsOk() && *width <= GetRoleWidth(code_, GetLayerRole(layer, slot))) continue;
+      if (width.IsOk() && *width <= GetRoleWidth(code_, GetLayerRole(layer, slot), 8)) continue;
     }
     return MakeError(StatusCode::kCorruption, "block share has a malformed layer {}", layer);
   }
@@ -208,45 +250,34 @@ RoundShape CacheCodec::GetRoundShape(CacheOperation operation, uint32_t layer, u
   return {block_count, static_cast<uint32_t>(layout_.GetSegmentLength()), rotation};
 }
 
-size_t CacheCodec::GetInputSize(CacheOperation operation, uint32_t row_count,
-                                uint32_t block_count) const {
-  const size_t query_count = size_t{row_count} * layout_.config.head_count;
-  switch (operation) {
-    case CacheOperation::kScores:
-      return query_count * layout_.config.head_size;
-    case CacheOperation::kValues:
-      return query_count * block_count * model::kBlockPositions * sizeof(uint16_t);
-    case CacheOperation::kFetch:
-      break;
-  }
-  return 0;
-}
-
 Bytes CacheCodec::ComputeCacheShare(CacheOperation operation, uint32_t layer, uint32_t row_count,
                                     std::span<const ByteView> block_shares, ByteView input) const {
   CODEDLM_CHECK(layer < layout_.config.layer_count && !block_shares.empty());
-  CODEDLM_CHECK(input.size() == GetInputSize(operation, row_count, block_shares.size()));
   const size_t key_part = kPartsPerLayer * layer;
   switch (operation) {
     case CacheOperation::kScores:
+      if (input.size() != size_t{row_count} * layout_.config.GetQuerySize()) return {};
       return PackIntegers(ComputeCodedScores(layout_, ListParts(block_shares, key_part, 1),
                                              ViewElements<int8_t>(input)));
-    case CacheOperation::kValues:
-      return PackIntegers(ComputeCodedValueSums(layout_, ListParts(block_shares, key_part + 1, 1),
-                                                ViewElements<uint16_t>(input)));
+    case CacheOperation::kValues: {
+      const auto weights = layout_.DecodeWeights(input, row_count, block_shares.size());
+      if (!weights) return {};
+      return PackIntegers(
+          ComputeCodedValueSums(layout_, ListParts(block_shares, key_part + 1, 1), *weights));
+    }
     case CacheOperation::kFetch:
       break;
   }
+  if (!input.empty()) return {};
   // Parts are whole groups, so their concatenation is the packed share.
   return ConcatenateParts(ListParts(block_shares, key_part, kPartsPerLayer));
 }
 
 void CacheCodec::RestoreLayer(std::span<const int32_t> result, size_t list_index,
-                              std::span<uint8_t> layer_values) const {
-  Buffer<int8_t> segments(layout_.segment_count * layout_.GetSegmentLength());
-  CODEDLM_CHECK((list_index + 1) * segments.size() <= result.size());
-  ConvertValues(&result[list_index * segments.size()], segments.size(), segments.data());
-  layout_.JoinLayer(segments, layer_values);
+                              uint32_t block_index, std::span<uint8_t> layer_values) const {
+  const size_t count = layout_.segment_count * layout_.GetSegmentLength();
+  CODEDLM_CHECK((list_index + 1) * count <= result.size());
+  layout_.JoinLayer(block_index, result.subspan(list_index * count, count), layer_values);
 }
 
 uint32_t CacheCodec::GetLayerRole(uint32_t layer, uint32_t slot) const {

@@ -221,8 +221,12 @@ class ValueCheck final : public AttentionCheck {
   std::vector<FieldElement> ComputeExpectedSums() const override {
     const SketchedRound& round = GetRound();
     const size_t value_offset = SketchLayout(round.keys.layout).value_offset;
-    const std::span<const uint16_t> weights = ViewElements<uint16_t>(round.input);
-    std::vector<FieldElement> sums(round.query_count);
+    const CacheSegmentLayout& layout = round.keys.layout;
+    const auto weights = layout.DecodeWeights(
+        round.input, round.query_count / layout.config.head_count, round.blocks.size());
+    // If the input is damaged, no result matches these sums.
+    std::vector<FieldElement> sums(round.query_count, round.keys.row_factor);
+    if (!weights) return sums;
     std::vector<FieldElement> projected_values(round.blocks.size() * model::kBlockPositions);
     WideFieldVector values;
     for (size_t kv_head = 0; kv_head < round.keys.layout.config.kv_head_count; ++kv_head) {
@@ -235,7 +239,7 @@ class ValueCheck final : public AttentionCheck {
       values.Assign(projected_values);
       ForEachQuery(kv_head, [&](size_t query) {
         sums[query] =
-            values.ComputeDotProduct(weights.subspan(query * values.GetSize(), values.GetSize()));
+            values.ComputeDotProduct(weights->subspan(query * values.GetSize(), values.GetSize()));
       });
     }
     return sums;
@@ -294,7 +298,7 @@ void SketchTiles(const CacheKeys::State& keys, ByteView layer_values, uint32_t b
                  std::span<FieldElement> sketch) {
   const model::ModelConfig& config = keys.layout.config;
   const size_t head_size = config.head_size;
-  const model::KvLayout kv_layout(config);
+  const model::KvLayout kv_layout = keys.layout.GetBlockLayout(block_index);
   const int8_t* tiles = ViewElements<int8_t>(layer_values).data();
   const auto factors =
       std::span(keys.position_factors.at(block_index)).first(model::kBlockPositions);
@@ -302,10 +306,10 @@ void SketchTiles(const CacheKeys::State& keys, ByteView layer_values, uint32_t b
   Buffer<int8_t> tile(kernels::GetTileSize(head_size));
   RowCombiner combiner(head_size);
   for (size_t kv_head = 0; kv_head < config.kv_head_count; ++kv_head) {
-    kernels::UnpackKeyTile(tiles + kv_layout.GetKeyTileOffset(kv_head), tile);
+    kv_layout.UnpackKeys(tiles, kv_head, tile);
     combiner.AddRows(factors, tile);
     combiner.TakeSums(sketch.subspan(kv_head * head_size, head_size));
-    kernels::UnpackValueTile(tiles + kv_layout.GetValueTileOffset(kv_head), tile);
+    kv_layout.UnpackValues(tiles, kv_head, tile);
     for (size_t begin = 0; begin < tile.size(); begin += head_size) {
       *projected_value++ = keys.narrow_channel_factors.ComputeDotProduct({&tile[begin], head_size});
     }
@@ -328,24 +332,31 @@ size_t CacheKeys::GetSketchSize(const Code& code, const model::ModelConfig& conf
 
 Bytes CacheKeys::ComputeBlockSketch(std::span<const ByteView> layer_values,
                                     uint32_t block_index) const {
-  const CacheSegmentLayout& layout = state_->layout;
-  CODEDLM_CHECK(layer_values.size() == layout.config.layer_count);
-  const SketchLayout sketch_layout(layout);
-  const size_t length = layout.GetSegmentLength();
-  Buffer<int8_t> segments(layout.segment_count * length);
-  std::vector<FieldElement> layer_sketch(sketch_layout.layer_length);
-  Bytes sketch;
-  sketch.reserve(ComputeSketchSize(layout));
-  for (const ByteView values : layer_values) {
-    layout.SplitLayer(values, segments);
-    for (size_t segment = 0; segment < layout.segment_count; ++segment) {
-      layer_sketch[sketch_layout.fetch_offset + segment] =
-          state_->narrow_fetch_projection.ComputeDotProduct({&segments[segment * length], length});
-    }
-    SketchTiles(*state_, values, block_index, layer_sketch);
-    AppendBytes(sketch, ViewBytes(layer_sketch));
+  CODEDLM_CHECK(layer_values.size() == state_->layout.config.layer_count);
+  Bytes sketch(ComputeSketchSize(state_->layout));
+  const size_t size = sketch.size() / layer_values.size();
+  for (size_t layer = 0; layer < layer_values.size(); ++layer) {
+    ComputeLayerSketch(layer_values[layer], block_index,
+                       std::span(sketch).subspan(layer * size, size));
   }
   return sketch;
+}
+
+void CacheKeys::ComputeLayerSketch(ByteView layer_values, uint32_t block_index,
+                                   std::span<uint8_t> layer_sketch) const {
+  const CacheSegmentLayout& layout = state_->layout;
+  const SketchLayout sketch_layout(layout);
+  CODEDLM_CHECK(layer_sketch.size() == sketch_layout.layer_length * sizeof(FieldElement));
+  const size_t length = layout.GetSegmentLength();
+  const std::span<const int8_t> segments = layout.SplitLayer(block_index, layer_values);
+  std::vector<FieldElement> elements(sketch_layout.layer_length);
+  for (size_t segment = 0; segment < layout.segment_count; ++segment) {
+    elements[sketch_layout.fetch_offset + segment] =
+        state_->narrow_fetch_projection.ComputeDotProduct(
+            segments.subspan(segment * length, length));
+  }
+  SketchTiles(*state_, layer_values, block_index, elements);
+  std::ranges::copy(ViewBytes(elements), layer_sketch.begin());
 }
 
 std::vector<ByteView> CacheKeys::ListMemory() const { return state_->ListMemory(); }
@@ -372,8 +383,6 @@ std::unique_ptr<ResultCheck> CacheKeys::MakeCheck(CacheOperation operation, uint
       CODEDLM_CHECK(input.size() == round.query_count * layout.config.head_size);
       return std::make_unique<ScoreCheck>(std::move(round));
     case CacheOperation::kValues:
-      CODEDLM_CHECK(ViewElements<uint16_t>(input).size() ==
-                    round.query_count * round.blocks.size() * model::kBlockPositions);
       return std::make_unique<ValueCheck>(std::move(round));
     case CacheOperation::kFetch:
       break;

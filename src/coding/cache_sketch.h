@@ -30,6 +30,9 @@ class CacheKeys {
   // Returns the sketch of all layers of a full block: plain bytes, the same on every coordinator,
   // that must never reach a device. `layer_values` is as for CacheCodec::EncodeBlockShare.
   Bytes ComputeBlockSketch(std::span<const ByteView> layer_values, uint32_t block_index) const;
+  // Writes the part of that sketch which belongs to one layer. The sketch is these parts in order.
+  void ComputeLayerSketch(ByteView layer_values, uint32_t block_index,
+                          std::span<uint8_t> layer_sketch) const;
 
   // Returns the check of a round over `blocks`, in the round's order, without duplicates. A kFetch
   // result that passes needs no other digest. The check computes nothing until it is used, and

@@ -3,6 +3,7 @@
 
 #include <benchmark/benchmark.h>
 
+#include <cmath>
 #include <map>
 
 #include "base/random.h"
@@ -242,21 +243,39 @@ struct Session {
   Session() {
     SplitMix64 random(1);
     for (uint32_t index = 0; index < kContextBlockCount; ++index) {
-      last_block = DrawActivations(random, model::KvLayout(config).GetBlockValueSize());
+      DrawBlock(random, index);
       sketches.push_back(keys.ComputeBlockSketch(ListLayers(), index));
-      shares.push_back(codec.EncodeBlockShares(ListLayers(), GetCode().GetAllSlots()));
+      shares.push_back(codec.EncodeBlockShares(ListLayers(), GetCode().GetAllSlots(), index));
+    }
+  }
+
+  // Each digit is an activation, shifted to the block's width.
+  void DrawBlock(SplitMix64& random, uint32_t index) {
+    const model::KvLayout layout = codec.GetLayout().GetBlockLayout(index);
+    const auto draw_tile = [&](int bits) {
+      Buffer<int8_t> tile = DrawActivations(random, model::kBlockPositions * config.head_size);
+      for (int8_t& digit : tile) digit = static_cast<int8_t>(digit >> (8 - bits));
+      return tile;
+    };
+    last_block.resize(layout.GetBlockValueSize());
+    for (size_t offset = 0; offset < last_block.size(); offset += layout.GetLayerValueSize()) {
+      for (size_t kv_head = 0; kv_head < config.kv_head_count; ++kv_head) {
+        layout.PackKeys(draw_tile(layout.GetKeyBits()), kv_head, &last_block[offset]);
+        layout.PackValues(draw_tile(layout.GetValueBits()), kv_head, &last_block[offset]);
+      }
     }
   }
 
   static model::ModelConfig MakeConfig() {
     model::ModelConfig preset = *model::GetPresetConfig("13b");
     preset.layer_count = kLayerCount;
+    preset.has_narrow_cache = true;
     return preset;
   }
 
   std::vector<ByteView> ListLayers() const {
     std::vector<ByteView> layers(kLayerCount);
-    const size_t size = model::KvLayout(config).GetLayerValueSize();
+    const size_t size = last_block.size() / kLayerCount;
     for (size_t i = 0; i < kLayerCount; ++i)
       layers[i] = ViewBytes(last_block).subspan(i * size, size);
     return layers;
@@ -269,15 +288,28 @@ struct Session {
     return codec.ComputeCacheShare(operation, layer, 1, block_shares, input);
   }
 
+  // Base-2 logits with the presets' standard deviation of 5, and 8 significant bits in each block.
+  std::vector<uint16_t> DrawWeights(uint32_t block_count) const {
+    SplitMix64 random(3);
+    std::vector<uint16_t> weights;
+    for (size_t group = 0; group < config.head_count * block_count; ++group) {
+      uint16_t bits = 0;
+      for (const int8_t logit : DrawActivations(random, model::kBlockPositions))
+        bits |= weights.emplace_back(65535 * std::exp2((logit - 127) / 7.0));
+      const int shift = std::max<int>(std::bit_width(bits), 8) - 8;
+      for (uint16_t& weight : std::span(weights).last(model::kBlockPositions))
+        weight = weight >> shift << shift;
+    }
+    return weights;
+  }
+
   Round MakeRound(CacheOperation operation, uint32_t block_count) const {
     SplitMix64 random(2);
     Round round{codec.GetRoundShape(operation, 0, 1, block_count)};
-    round.input = CopyBytes(
-        ViewBytes(DrawActivations(random, codec.GetInputSize(operation, 1, block_count))));
-    if (operation == CacheOperation::kValues) {
-      // Weights below 2^12 sum to about 2^23.
-      for (size_t i = 1; i < round.input.size(); i += 2) round.input[i] &= 15;
-    }
+    if (operation == CacheOperation::kScores)
+      round.input = CopyBytes(ViewBytes(DrawActivations(random, config.GetQuerySize())));
+    if (operation == CacheOperation::kValues)
+      round.input = codec.GetLayout().EncodeWeights(DrawWeights(block_count), 1);
     ForEachSlot(GetCode().GetAllSlots(), [&](uint32_t slot) {
       round.shares.push_back(
           MakeSharedBytes(ComputeShare(operation, 0, block_count, slot, round.input)));
@@ -304,6 +336,9 @@ const Session& GetSession() {
 void CollectCacheRound(benchmark::State& state, CacheOperation operation) {
   const Round round = GetSession().MakeRound(operation, state.range(0));
   CollectRounds(state, {&round, 1}, {10});
+  state.counters["input_bytes"] = round.input.size();
+  state.counters["plain_share_bytes"] = round.shares.front()->size();
+  state.counters["parity_share_bytes"] = round.shares.back()->size();
 }
 BENCHMARK_CAPTURE(CollectCacheRound, scores, CacheOperation::kScores)->Arg(kContextBlockCount);
 BENCHMARK_CAPTURE(CollectCacheRound, values, CacheOperation::kValues)->Arg(kContextBlockCount);
@@ -321,11 +356,18 @@ BENCHMARK_CAPTURE(ComputeCacheShare, scores, CacheOperation::kScores);
 BENCHMARK_CAPTURE(ComputeCacheShare, values, CacheOperation::kValues);
 BENCHMARK_CAPTURE(ComputeCacheShare, fetch, CacheOperation::kFetch);
 
+void EncodeWeightsOfOneRow(benchmark::State& state) {
+  const std::vector<uint16_t> weights = GetSession().DrawWeights(kContextBlockCount);
+  while (state.KeepRunning())
+    benchmark::DoNotOptimize(GetSession().codec.GetLayout().EncodeWeights(weights, 1));
+}
+BENCHMARK(EncodeWeightsOfOneRow);
+
 void RestoreLayerOfOneBlock(benchmark::State& state) {
   const Session& session = GetSession();
-  Bytes values(model::KvLayout(session.config).GetLayerValueSize());
-  const Buffer<int32_t> result(values.size(), 1);
-  while (state.KeepRunning()) session.codec.RestoreLayer(result, 0, values);
+  Bytes values(session.ListLayers()[0].size());
+  const Buffer<int32_t> result(model::KvLayout(session.config).GetLayerValueSize(), 1);
+  while (state.KeepRunning()) session.codec.RestoreLayer(result, 0, 1, values);
 }
 BENCHMARK(RestoreLayerOfOneBlock);
 
@@ -335,19 +377,19 @@ void EncodeBlockOfSevenLayers(benchmark::State& state) {
   while (state.KeepRunning()) {
     size = 0;
     for (const Bytes& share :
-         session.codec.EncodeBlockShares(session.ListLayers(), GetCode().GetAllSlots())) {
+         session.codec.EncodeBlockShares(session.ListLayers(), GetCode().GetAllSlots(), 1)) {
       size += share.size();
     }
   }
   state.counters["mean_share_bytes"] = size / 14.0;
-  state.counters["share_bytes_bound"] = session.codec.GetBlockShareSizeBound();
+  state.counters["share_bytes_bound"] = session.codec.GetBlockShareSizeBound(1);
 }
 BENCHMARK(EncodeBlockOfSevenLayers);
 
 void SketchBlockOfSevenLayers(benchmark::State& state) {
   const Session& session = GetSession();
   while (state.KeepRunning()) {
-    benchmark::DoNotOptimize(session.keys.ComputeBlockSketch(session.ListLayers(), 0));
+    benchmark::DoNotOptimize(session.keys.ComputeBlockSketch(session.ListLayers(), 1));
   }
 }
 BENCHMARK(SketchBlockOfSevenLayers);

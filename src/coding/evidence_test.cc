@@ -19,13 +19,16 @@ using ::testing::HasSubstr;
 constexpr AccusedDevice kLiar = {.slot = 3, .generation = 7};
 constexpr uint32_t kEvidenceRowCount = 3;
 
-// Returns the `values` bytes of each block of `tokens`, from one pass over all of them.
+// Returns the `values` bytes of each sealed block of `tokens`, from one pass over all of them.
 std::vector<Buffer<int8_t>> ComputeBlocks(const model::Model& model,
                                           std::span<const TokenId> tokens) {
   const model::KvLayout layout(model.GetConfig());
   const size_t block_count = DivideRoundingUp(tokens.size(), model::kBlockPositions);
   std::vector values(block_count, Buffer<int8_t>(layout.GetBlockValueSize(), 0));
   std::vector scales(block_count, Bytes(layout.GetBlockScaleSize(), 0));
+  const model::KvLayout sealed_layout = layout.GetSealedLayout(1);
+  std::vector narrow_values(block_count, Buffer<int8_t>(sealed_layout.GetBlockValueSize(), 0));
+  std::vector narrow_scales(block_count, Bytes(sealed_layout.GetBlockScaleSize(), 0));
   ThreadPool pool(1);
   model::ForwardPass pass(model, pool);
   const model::Chunk chunk{tokens};
@@ -40,16 +43,30 @@ std::vector<Buffer<int8_t>> ComputeBlocks(const model::Model& model,
     std::vector<model::KvLayerView> views;
     for (size_t i = 0; i < block_count; ++i) {
       views.push_back(layout.GetLayerView(values[i].data(), scales[i].data(), pass.GetLayer()));
+      if (!layout.GetSealedLayout(i).IsNarrow()) continue;
+      const model::KvLayerView narrow = sealed_layout.GetLayerView(
+          narrow_values[i].data(), narrow_scales[i].data(), pass.GetLayer());
+      views.back().narrowed = {narrow.values, narrow.scales, nullptr};
     }
     pass.StoreKeysAndValues(0, views);
     pass.Attend(0, views);
     pass.CompleteAttention();
   }
-  return values;
+  narrow_values[0] = values[0];
+  return sealed_layout.IsNarrow() ? narrow_values : values;
+}
+
+model::ModelConfig MakeEvidenceConfig(uint32_t arithmetic_version) {
+  model::ModelConfig config = *model::GetPresetConfig("tiny", 4, arithmetic_version);
+  config.has_narrow_cache = arithmetic_version > 1;
+  return config;
 }
 
 class EvidenceTest : public ::testing::Test {
  protected:
+  explicit EvidenceTest(uint32_t arithmetic_version = model::kLatestArithmeticVersion)
+      : temporary_(MakeEvidenceConfig(arithmetic_version)) {}
+
   const model::Model& GetModel() const { return temporary_.GetModel(); }
   std::filesystem::path GetPath() const { return temporary_.GetDirectory() / "evidence"; }
 
@@ -84,19 +101,29 @@ class EvidenceTest : public ::testing::Test {
     std::vector<Bytes> sketches;
     for (const uint32_t index : round.block_indexes) {
       std::vector<ByteView> layers;
-      const size_t size = model::KvLayout(GetConfig()).GetLayerValueSize();
+      const size_t size = codec.GetLayout().GetBlockLayout(index).GetLayerValueSize();
       for (size_t offset = 0; offset < blocks[index].size(); offset += size) {
         layers.push_back(ViewBytes(blocks[index]).subspan(offset, size));
       }
-      shares.push_back(codec.EncodeBlockShares(layers, code_.GetAllSlots()));
+      shares.push_back(codec.EncodeBlockShares(layers, code_.GetAllSlots(), index));
       for (uint32_t slot = 0; slot < code_.GetDeviceCount(); ++slot) {
         round.given_checksums[slot].push_back(
             CacheCodec::ComputeLayerChecksum(shares.back()[slot], layer));
       }
       sketches.push_back(keys.ComputeBlockSketch(layers, index));
     }
-    const auto input =
-        DrawIntegers<uint8_t>(random_, codec.GetInputSize(operation, kEvidenceRowCount, 2), 8);
+    Bytes input;
+    if (operation == CacheOperation::kScores) {
+      input = CopyBytes(
+          DrawIntegers<uint8_t>(random_, kEvidenceRowCount * GetConfig().GetQuerySize(), 8));
+    } else if (operation == CacheOperation::kValues) {
+      std::vector<uint16_t> weights(kEvidenceRowCount * GetConfig().head_count * 2 *
+                                    model::kBlockPositions);
+      // The rows differ in their encoded sizes.
+      for (size_t i = 0; i < weights.size(); ++i)
+        weights[i] = random_.DrawBelow(65536 >> (i / 100));
+      input = codec.GetLayout().EncodeWeights(weights, kEvidenceRowCount);
+    }
     const auto check = keys.MakeCheck(operation, layer, kEvidenceRowCount,
                                       {{0, sketches[0]}, {2, sketches[1]}}, input);
     return RunRound(codec.GetRoundShape(operation, layer, kEvidenceRowCount, 2), *check, round,
@@ -149,7 +176,7 @@ class EvidenceTest : public ::testing::Test {
 
   SplitMix64 random_{1};
   Code code_ = *Code::Create(14, 8, 2);
-  model::GeneratedModel temporary_{*model::GetPresetConfig("tiny")};
+  model::GeneratedModel temporary_;
 };
 
 TEST_F(EvidenceTest, VerifiesAWeightRoundFromOneRow) {
@@ -167,10 +194,23 @@ TEST_F(EvidenceTest, VerifiesTilesAndHalves) {
   ExpectVerdictFromFile(MakeWeightEvidence({6, ShardPart::kSecondHalf}, kernels::RowRange{48, 48}));
 }
 
-TEST_F(EvidenceTest, VerifiesEachCacheOperationFromTheTokens) {
+class CacheEvidenceTest : public EvidenceTest, public ::testing::WithParamInterface<uint32_t> {
+ protected:
+  CacheEvidenceTest() : EvidenceTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(ArithmeticVersions, CacheEvidenceTest, ::testing::Values(1, 2));
+
+TEST_P(CacheEvidenceTest, VerifiesEachOperationFromTheTokens) {
   ExpectVerdictFromFile(MakeCacheEvidence(CacheOperation::kScores, 0));
   ExpectVerdictFromFile(MakeCacheEvidence(CacheOperation::kValues, 3));
   ExpectVerdictFromFile(MakeCacheEvidence(CacheOperation::kFetch, 2));
+}
+
+TEST_P(CacheEvidenceTest, RejectsMalformedWeights) {
+  EXPECT_THAT(GetErrorAfter(MakeCacheEvidence(CacheOperation::kValues),
+                            [](Evidence& altered) { altered.input.resize(5); }),
+              HasSubstr("5 bytes, which are not one row"));
 }
 
 TEST_F(EvidenceTest, HonestDeviceCannotBeFramed) {

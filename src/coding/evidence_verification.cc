@@ -1,13 +1,12 @@
 #include <algorithm>
 
-#include "base/thread_pool.h"
+#include "coding/cache_recomputation.h"
 #include "coding/evidence.h"
 #include "coding/packed_integers.h"
 #include "coding/weight_row_order.h"
 #include "coding/weight_shard.h"
 #include "coding/weight_shard_encoder.h"
 #include "kernels/matrix_multiply.h"
-#include "model/forward_pass.h"
 #include "model/kv_block.h"
 
 namespace codedlm::coding {
@@ -80,72 +79,6 @@ Result<RecomputedRound> RecomputeRound(const Code& code, const model::Model& mod
   return recomputed;
 }
 
-// The plain attention cache of a token sequence, for the layers up to one.
-class RecomputedCache {
- public:
-  // `tokens` fills whole blocks. The later layers stay zero.
-  static Result<RecomputedCache> Compute(const model::Model& model, std::span<const TokenId> tokens,
-                                         uint32_t last_layer) {
-    RecomputedCache cache(model.GetConfig(), tokens.size() / model::kBlockPositions);
-    std::vector<kernels::PackedMatrixView> matrices;
-    for (uint32_t index = 0; index <= last_layer * model::ModelConfig::kMatricesPerLayer; ++index) {
-      CODEDLM_ASSIGN_OR_RETURN(const kernels::PackedMatrixView matrix, model.MapMatrix(index));
-      matrices.push_back(matrix);
-    }
-    ThreadPool pool;
-    model::ForwardPass pass(model, pool);
-    const uint64_t epoch = model.GetDamageEpoch();
-    for (uint32_t position = 0; position < tokens.size(); position += model::kBlockPositions) {
-      const model::Chunk chunk{tokens.subspan(position, model::kBlockPositions), position};
-      pass.Start({&chunk, 1});
-      cache.RunPass(pass, matrices, position / model::kBlockPositions, pool);
-    }
-    CODEDLM_RETURN_IF_ERROR(model.VerifyParameters(epoch));
-    return cache;
-  }
-
-  // Returns the `values` bytes of each layer of a block.
-  std::vector<ByteView> ListLayers(size_t block_index) const {
-    std::vector<ByteView> layers;
-    const size_t size = layout_.GetLayerValueSize();
-    const ByteView block = ViewBytes(values_[block_index]);
-    for (size_t offset = 0; offset < block.size(); offset += size) {
-      layers.push_back(block.subspan(offset, size));
-    }
-    return layers;
-  }
-
- private:
-  RecomputedCache(const model::ModelConfig& config, size_t block_count)
-      : layout_(config),
-        values_(block_count, Buffer<int8_t>(layout_.GetBlockValueSize(), 0)),
-        scales_(block_count, Bytes(layout_.GetBlockScaleSize(), 0)) {}
-
-  // Stops after the attention that follows the last of `matrices`.
-  void RunPass(model::ForwardPass& pass, std::span<const kernels::PackedMatrixView> matrices,
-               size_t block_index, ThreadPool& pool) {
-    Buffer<int32_t> product;
-    for (const kernels::PackedMatrixView& matrix : matrices) {
-      product.resize(pass.GetLinearRowCount() * matrix.GetRowCount());
-      kernels::MultiplyMatrix(matrix, pass.GetLinearInput(), product, matrix.GetRowCount(), &pool);
-      pass.CompleteLinear(product, matrix.GetRowCount());
-      if (pass.GetStage() != model::ForwardPass::Stage::kAttention) continue;
-      std::vector<model::KvLayerView> views;
-      for (size_t block = 0; block <= block_index; ++block) {
-        views.push_back(
-            layout_.GetLayerView(values_[block].data(), scales_[block].data(), pass.GetLayer()));
-      }
-      const model::KvSequenceView sequence = views;
-      pass.AttendResident({&sequence, 1});
-      pass.CompleteAttention();
-    }
-  }
-
-  model::KvLayout layout_;
-  std::vector<Buffer<int8_t>> values_;
-  std::vector<Bytes> scales_;
-};
-
 Status ValidateCacheRound(const model::ModelConfig& config, const CacheRoundDescription& round) {
   if (round.layer >= config.layer_count) {
     return MakeInvalidError("layer is {}, but the model has {} layers", round.layer,
@@ -167,41 +100,6 @@ Status ValidateCacheRound(const model::ModelConfig& config, const CacheRoundDesc
                             config.vocabulary_size);
   }
   return {};
-}
-
-// Writes the part of `result` that comes from the block at `list_index` of the round.
-void AddBlockResult(const CacheSegmentLayout& layout, const CacheRoundDescription& round,
-                    size_t list_index, ByteView layer_values, ByteView input,
-                    std::span<int32_t> result) {
-  if (round.operation == CacheOperation::kFetch) {
-    Buffer<int8_t> segments(layout.segment_count * layout.GetSegmentLength());
-    layout.SplitLayer(layer_values, segments);
-    std::ranges::copy(segments, &result[list_index * segments.size()]);
-    return;
-  }
-  const model::ModelConfig& config = layout.config;
-  const model::KvLayout kv_layout(config);
-  const size_t head_size = config.head_size;
-  const int8_t* tiles = ViewElements<int8_t>(layer_values).data();
-  for (size_t head = 0; head < config.head_count; ++head) {
-    const size_t kv_head = head / config.GetHeadsPerKvHead();
-    const size_t vector_index = head * round.block_indexes.size() + list_index;
-    if (round.operation == CacheOperation::kScores) {
-      const int8_t* tile = tiles + kv_layout.GetKeyTileOffset(kv_head);
-      const size_t stride = layout.segment_count * layout.key_positions;
-      kernels::ComputeAttentionScores(
-          {&tile, 1}, head_size, ViewElements<int8_t>(input).subspan(head * head_size, head_size),
-          result.subspan(vector_index * stride, model::kBlockPositions), model::kBlockPositions);
-    } else {
-      const int8_t* tile = tiles + kv_layout.GetValueTileOffset(kv_head);
-      const size_t stride = layout.segment_count * layout.value_channels;
-      kernels::AccumulateValueSums(
-          {&tile, 1}, head_size,
-          ViewElements<uint16_t>(input).subspan(vector_index * model::kBlockPositions,
-                                                model::kBlockPositions),
-          model::kBlockPositions, result.subspan(head * stride, head_size));
-    }
-  }
 }
 
 // Checks that the accused device was given the correct `block_shares`, if the evidence says.
@@ -227,25 +125,25 @@ Result<RecomputedRound> RecomputeRound(const Code& code, const model::Model& mod
                                        const CacheRoundDescription& round) {
   CODEDLM_RETURN_IF_ERROR(ValidateCacheRound(model.GetConfig(), round));
   const CacheCodec codec(code, model.GetConfig());
-  const CacheSegmentLayout layout(code, model.GetConfig());
-  const size_t block_count = round.block_indexes.size();
-  CODEDLM_RETURN_IF_ERROR(
-      CheckInputSize(evidence, codec.GetInputSize(round.operation, 1, block_count)));
   CODEDLM_ASSIGN_OR_RETURN(const RecomputedCache cache,
                            RecomputedCache::Compute(model, round.tokens, round.layer));
-  RecomputedRound recomputed{.shape =
-                                 codec.GetRoundShape(round.operation, round.layer, 1, block_count)};
-  recomputed.result.resize(code.GetDataShardCount() * recomputed.shape.GetShareValueCount(), 0);
   std::vector<Bytes> block_shares;
-  for (size_t i = 0; i < block_count; ++i) {
-    const std::vector<ByteView> layers = cache.ListLayers(round.block_indexes[i]);
-    AddBlockResult(layout, round, i, layers[round.layer], evidence.input, recomputed.result);
-    block_shares.push_back(codec.EncodeBlockShare(layers, evidence.accused_slot));
+  for (const uint32_t index : round.block_indexes) {
+    block_shares.push_back(
+        codec.EncodeBlockShare(cache.ListLayers(index), evidence.accused_slot, index));
+  }
+  RecomputedRound recomputed{
+      .shape = codec.GetRoundShape(round.operation, round.layer, 1, block_shares.size()),
+      .accused_share = codec.ComputeCacheShare(
+          round.operation, round.layer, 1,
+          std::vector<ByteView>(block_shares.begin(), block_shares.end()), evidence.input)};
+  if (recomputed.accused_share.empty()) {
+    return MakeInvalidError("the input has {} bytes, which are not one row of this round's input",
+                            evidence.input.size());
   }
   CODEDLM_RETURN_IF_ERROR(CheckGivenShares(evidence, round, block_shares));
-  recomputed.accused_share = codec.ComputeCacheShare(
-      round.operation, round.layer, 1,
-      std::vector<ByteView>(block_shares.begin(), block_shares.end()), evidence.input);
+  recomputed.result = cache.ComputeResult(codec.GetLayout(), round.operation, round.layer,
+                                          round.block_indexes, evidence.input);
   return recomputed;
 }
 

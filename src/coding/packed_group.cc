@@ -78,7 +78,7 @@ void UnpackFullPlane(const uint8_t* plane, int32_t* values) {
 }
 
 // Cache shares and the shares of weight rounds have these widths.
-constexpr uint32_t kMinUnrolledWidth = 8;
+constexpr uint32_t kMinUnrolledWidth = 4;
 constexpr uint32_t kMaxUnrolledWidth = 24;
 
 template <uint32_t kWidth>

@@ -115,10 +115,13 @@ TEST_F(DeviceTest, InvalidRoundsAreNotReady) {
 TEST_F(DeviceTest, ServesCacheRoundsOverBlockOfAnotherCoordinator) {
   const Bytes share = MakeBlockShare();
   StoreBlock(1, MakeName('a'), share);
-  for (const auto operation :
-       {proto::CacheRound::SCORES, proto::CacheRound::VALUES, proto::CacheRound::FETCH}) {
+  const model::ModelConfig& config = model::kMicroModelConfig;
+  for (const auto& [operation, row_size] :
+       {std::pair(proto::CacheRound::SCORES, config.GetQuerySize()),
+        {proto::CacheRound::VALUES, 2 * config.head_count * model::kBlockPositions},
+        {proto::CacheRound::FETCH, 0}}) {
     const coding::CacheOperation converted = *ConvertCacheOperation(operation);
-    const Bytes input = testing::MakeRandomBytes(codec_.GetInputSize(converted, 3, 1), 2);
+    const Bytes input = testing::MakeRandomBytes(3 * row_size, 2);
     EXPECT_EQ(RunRound(MakeCacheRound(operation, 1, 3, MakeName('a')), input),
               codec_.ComputeCacheShare(converted, 1, 3, std::vector<ByteView>{share}, input));
   }

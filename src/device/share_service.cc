@@ -53,8 +53,7 @@ SharedBytes ShareService::ComputeCacheShare(const proto::CacheRound& round, Byte
   const std::optional<std::vector<Digest>> names = protocol::SplitBlockNames(round.block_names());
   if (!operation || !names || names->empty() || round.layer() >= spec_.config.layer_count ||
       (*operation != coding::CacheOperation::kFetch &&
-       !protocol::IsValidRowCount(round.row_count())) ||
-      input.size() != codec_.GetInputSize(*operation, round.row_count(), names->size())) {
+       !protocol::IsValidRowCount(round.row_count()))) {
     return nullptr;
   }
   round_block_shares_.clear();
@@ -63,8 +62,9 @@ SharedBytes ShareService::ComputeCacheShare(const proto::CacheRound& round, Byte
     if (share == nullptr) return nullptr;
     round_block_shares_.emplace_back(*share);
   }
-  return MakeSharedBytes(codec_.ComputeCacheShare(*operation, round.layer(), round.row_count(),
-                                                  round_block_shares_, input));
+  Bytes share = codec_.ComputeCacheShare(*operation, round.layer(), round.row_count(),
+                                         round_block_shares_, input);
+  return share.empty() ? nullptr : MakeSharedBytes(std::move(share));
 }
 
 void ShareService::UpdateBlockBudget() {

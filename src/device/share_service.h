@@ -40,7 +40,7 @@ class ShareService {
 
   // Returns whether `share` is a valid share for this slot and there was room for it.
   bool StoreBlock(const Digest& name, SharedBytes share);
-  size_t GetBlockShareSizeBound() const { return codec_.GetBlockShareSizeBound(); }
+  size_t GetBlockShareSizeBound() const { return codec_.GetBlockShareSizeBound(0); }
 
   // Returns the packed share, or null if the request is invalid or a block is missing.
   SharedBytes ComputeCacheShare(const proto::CacheRound& round, ByteView input);

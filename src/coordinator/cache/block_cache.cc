@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/backoff.h"
 #include "coordinator/rounds/tick.h"
@@ -14,23 +13,9 @@ namespace {
 
 constexpr uint64_t kWriteTimeoutTicks = ConvertToTicks(std::chrono::seconds(5));
 constexpr uint64_t kMaxWriteTimeoutTicks = 128 * kWriteTimeoutTicks;
-// How long a resident block waits for its next acknowledgement before it is evicted without it.
-constexpr uint64_t kAcknowledgementTicks = ConvertToTicks(std::chrono::milliseconds(200));
 
 bool IsPinned(const CacheBlock& block) {
   return block.session_pin_count + block.standby_pin_count > 0;
-}
-
-// Orders unused blocks first, oldest first, and then a standby's. Among the blocks of sessions,
-// late positions come first, so only the longest sessions are partly coded and shared prefixes stay
-// resident.
-bool IsEvictedEarlier(const CacheBlock* left, const CacheBlock* right) {
-  const auto make_key = [](const CacheBlock* block) {
-    const bool has_session = block->session_pin_count > 0;
-    return std::tuple(has_session, !has_session && block->standby_pin_count > 0,
-                      has_session ? ~uint64_t{block->index} : block->release_order);
-  };
-  return make_key(left) < make_key(right);
 }
 
 const CacheBlock* GetAddress(const CacheBlock& block) { return &block; }
@@ -75,7 +60,7 @@ uint32_t& BlockPin::GetPinCount() const {
   return kind_ == Kind::kSession ? block_->session_pin_count : block_->standby_pin_count;
 }
 
-BlockCache::BlockCache(DevicePool& devices, const model::Model& model,
+BlockCache::BlockCache(DevicePool& devices, TaskRunner& tasks, const model::Model& model,
                        const coding::StationSecret& secret, const MemoryPlan& plan,
                        std::vector<std::vector<TokenId>> shared_prefixes, DamageCounter& damage,
                        uint32_t coordinator_id, SelfCheckOptions self_check)
@@ -87,7 +72,8 @@ BlockCache::BlockCache(DevicePool& devices, const model::Model& model,
       self_check_(std::move(self_check)),
       namer_(devices.GetCode(), model.GetDigest(), secret, std::move(shared_prefixes)),
       sealer_(devices.GetCode(), model.GetConfig(), secret, damage),
-      block_limit_(plan.block_capacity / plan.coordinator_count) {
+      block_limit_(plan.block_capacity / plan.coordinator_count),
+      steps_(tasks) {
   devices_.AddObserver(*this);
 }
 
@@ -105,10 +91,11 @@ CacheBlock& BlockCache::AddBlock(const Digest& name, uint32_t index, SharedBytes
     block = {.name = name,
              .storage_name = storage_name,
              .index = index,
-             .metadata = std::move(metadata),
              .provenance = std::move(provenance),
              .retain_tick = devices_.GetTick(),
              .release_order = ++release_count_};
+    SetMetadata(block, std::move(metadata));
+    RequireSketch(block);
     blocks_by_storage_name_[block.storage_name] = &block;
     changed_pin_names_.push_back(block.storage_name);
     proto::CoordinatorMessage message;
@@ -122,7 +109,11 @@ CacheBlock& BlockCache::AddBlock(const Digest& name, uint32_t index, SharedBytes
 bool BlockCache::AgreesWithKnownBlock(const Digest& name, const BlockSeal& seal) {
   PurgeRevokedBlocks();
   CacheBlock* block = FindBlock(name);
-  if (block == nullptr || !VerifyMetadata(*block) || *block->metadata == seal.metadata) return true;
+  if (block == nullptr || !VerifyMetadata(*block)) return true;
+  // The body ends with the checksum of the sketch.
+  const BlockMetadataLayout& layout = GetMetadataLayout(block->index);
+  if (std::ranges::equal(layout.GetBody(*block->metadata), layout.GetBody(seal.metadata)))
+    return true;
   RetireDamagedBlock(*block, "differs from a second computation");
   return false;
 }
@@ -131,8 +122,10 @@ CacheBlock& BlockCache::AddSealedBlock(const Digest& name, uint32_t index, Bytes
                                        BlockSeal seal, Provenance provenance) {
   // The devices may need the memory of a session that has just ended.
   SendPinChanges();
-  CacheBlock& block =
-      AddBlock(name, index, MakeSharedBytes(std::move(seal.metadata)), std::move(provenance));
+  const SharedBytes metadata = MakeSharedBytes(std::move(seal.metadata));
+  CacheBlock& block = AddBlock(name, index, metadata, std::move(provenance));
+  SetMetadata(block, metadata);  // That of a known block may be trimmed.
+  RequireSketch(block);
   MakeResident(block, MakeSharedBytes(std::move(values)));
   WriteShares(block, std::move(seal.shares), devices_.GetReadySlots() & ~block.stored_slots);
   return block;
@@ -140,13 +133,15 @@ CacheBlock& BlockCache::AddSealedBlock(const Digest& name, uint32_t index, Bytes
 
 void BlockCache::MakeResident(CacheBlock& block, SharedBytes values) {
   if (block.is_retired || block.values != nullptr) return;
-  if (resident_.emplace(block.name, &block).second) block.values = std::move(values);
+  if (!resident_.emplace(block.name, &block).second) return;
+  resident_bytes_ += values->size();
+  block.values = std::move(values);
 }
 
 CacheBlock* BlockCache::AdoptValues(const Digest& name, SharedBytes values) {
   CacheBlock* block = FindBlock(name);
-  if (block != nullptr && values->size() == layout_.GetBlockValueSize() &&
-      GetMetadataLayout().AreValuesIntact(*block->metadata, *values)) {
+  if (block != nullptr && values->size() == GetSealedLayout(block->index).GetBlockValueSize() &&
+      GetMetadataLayout(block->index).AreValuesIntact(*block->metadata, *values)) {
     MakeResident(*block, std::move(values));
   }
   return block;
@@ -154,7 +149,7 @@ CacheBlock* BlockCache::AdoptValues(const Digest& name, SharedBytes values) {
 
 bool BlockCache::VerifyMetadata(CacheBlock& block) {
   if (block.is_retired) return false;
-  if (GetMetadataLayout().IsMetadataIntact(block.name, block.index, *block.metadata) &&
+  if (GetMetadataLayout(block.index).IsMetadataIntact(block.name, block.index, *block.metadata) &&
       block.storage_name == BlockMetadataLayout::ComputeStorageName(block.name, *block.metadata)) {
     return true;
   }
@@ -165,12 +160,17 @@ bool BlockCache::VerifyMetadata(CacheBlock& block) {
 bool BlockCache::VerifyBlock(CacheBlock& block) {
   if (!VerifyMetadata(block)) return false;
   if (block.values == nullptr ||
-      GetMetadataLayout().AreValuesIntact(*block.metadata, *block.values)) {
+      GetMetadataLayout(block.index).AreValuesIntact(*block.metadata, *block.values)) {
     return true;
   }
   damage_.ReportDamage(DamageKind::kResidentBlock,
                        fmt::format("cache block {} is read from the devices again", block.index));
-  EvictBlockValues(block);
+  // No fetch can be checked without the sketch. The session then gets it from its standby.
+  if (GetMetadataLayout(block.index).HasSketch(*block.metadata)) {
+    EvictBlockValues(block);
+  } else {
+    RetireBlock(block);
+  }
   return false;
 }
 
@@ -197,9 +197,10 @@ void BlockCache::QueueShares(const Digest& storage_name, std::vector<Bytes>& sha
   const CacheBlock* block = FindByStorageName(storage_name);
   if (block == nullptr) return;
   coding::ForEachSlot(slots & block->written_slots, [&](uint32_t slot) {
-    writer_.QueueShare(storage_name, slot,
-                       GetMetadataLayout().GetShareChecksums(*block->metadata, slot).back(),
-                       std::move(shares[slot]));
+    writer_.QueueShare(
+        storage_name, slot,
+        GetMetadataLayout(block->index).GetShareChecksums(*block->metadata, slot).back(),
+        std::move(shares[slot]));
   });
 }
 
@@ -225,6 +226,7 @@ void BlockCache::SetLimits(uint32_t block_limit, uint32_t open_block_count) {
 }
 
 void BlockCache::EvictBlocks() {
+  held_objects_.clear();
   PurgeRevokedBlocks();
   std::erase_if(retired_blocks_, [](const auto& node) { return !IsPinned(node.mapped()); });
   if (blocks_.size() > block_limit_) {
@@ -242,19 +244,6 @@ void BlockCache::EvictBlocks() {
   }
   SendPinChanges();
   EvictValues();
-}
-
-size_t BlockCache::CountFreeResidentBlocks() const {
-  // The margin keeps a block from being loaded and evicted in turn as the budget fluctuates.
-  const size_t capacity = GetResidentBudget() / plan_.block_value_bytes * 15 / 16;
-  const size_t used = std::count_if(resident_.begin(), resident_.end(), [](const auto& entry) {
-    return entry.second->session_pin_count > 0;
-  });
-  return capacity - std::min(capacity, used);
-}
-
-bool BlockCache::IsWriteBackFull() const {
-  return GetResidentBytes() >= GetResidentBudget() + plan_.write_back_bytes;
 }
 
 void BlockCache::OnDeviceConnected(uint32_t slot) {
@@ -339,49 +328,15 @@ CacheBlock* BlockCache::FindByStorageName(const Digest& storage_name) {
   return entry == blocks_by_storage_name_.end() ? nullptr : entry->second;
 }
 
-uint64_t BlockCache::GetResidentBudget() const {
-  return plan_.GetResidentBudget(blocks_.size(), open_block_count_);
-}
-
-// Returns whether k + 2f usable devices store the block, or all of them if there are fewer. A cache
-// round needs devices that store all its blocks, so the block also waits for the other writes.
-bool BlockCache::IsEvictable(const CacheBlock& block) const {
-  const coding::Code& code = devices_.GetCode();
-  const coding::SlotMask usable = devices_.GetUsableSlots();
-  if ((block.written_slots & usable) != 0 && !IsWriteBackFull() &&
-      devices_.GetTick() < block.acknowledgement_tick + kAcknowledgementTicks) {
-    return false;
-  }
-  return IsStored(block) && coding::CountSlots(block.stored_slots & usable) >=
-                                std::min(coding::CountSlots(usable),
-                                         code.GetDataShardCount() + 2 * code.GetMaxFaultyCount());
-}
-
-void BlockCache::EvictValues() {
-  if (GetResidentBytes() <= GetResidentBudget()) return;
-  std::vector<CacheBlock*> candidates;
-  candidates.reserve(resident_.size());
-  for (const auto& [name, block] : resident_) candidates.push_back(block);
-  std::stable_sort(candidates.begin(), candidates.end(), IsEvictedEarlier);
-
-  for (CacheBlock* block : candidates) {
-    if (GetResidentBytes() <= GetResidentBudget()) return;
-    const bool is_abandoned = block->session_pin_count == 0 && GetMissingSlots(*block) != 0;
-    if (IsEvictable(*block) || is_abandoned) EvictBlockValues(*block);
-  }
-  // A device that withholds acknowledgements must not stop sessions: a bare quorum is enough.
-  for (CacheBlock* block : candidates) {
-    if (!IsWriteBackFull()) return;
-    if (IsStored(*block) || block->session_pin_count == 0) EvictBlockValues(*block);
-  }
-}
-
 void BlockCache::EvictBlockValues(CacheBlock& block) {
-  if (std::exchange(block.values, nullptr) != nullptr) ExtractEntry(resident_, block.name, block);
+  if (block.values == nullptr) return;
+  resident_bytes_ -= std::exchange(block.values, nullptr)->size();
+  ExtractEntry(resident_, block.name, block);
 }
 
 std::map<Digest, CacheBlock>::node_type BlockCache::RemoveBlock(CacheBlock& block) {
   EvictBlockValues(block);
+  metadata_bytes_ -= block.metadata->size();
   if (const auto entry = ExtractEntry(blocks_by_storage_name_, block.storage_name, block)) {
     writer_.DropBlock(entry.key());
     proto::CoordinatorMessage message;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <list>
 #include <map>
 #include <memory>
@@ -8,12 +9,13 @@
 #include <vector>
 
 #include "base/digest.h"
+#include "coordinator/cache/block_encoding.h"
 #include "coordinator/cache/block_namer.h"
-#include "coordinator/cache/block_sealer.h"
 #include "coordinator/cache/memory_plan.h"
 #include "coordinator/cache/provenance.h"
 #include "coordinator/cache/self_check_options.h"
 #include "coordinator/cache/share_writer.h"
+#include "coordinator/cache/step_runner.h"
 #include "coordinator/rounds/device_pool.h"
 #include "model/kv_block.h"
 
@@ -30,8 +32,10 @@ struct CacheBlock {
   Digest name{};
   Digest storage_name{};  // On the devices.
   uint32_t index = 0;     // Its first position divided by kBlockPositions.
-  SharedBytes metadata;   // See BlockMetadataLayout.
-  SharedBytes values;     // All layers, or null if the block is not resident.
+  // See BlockMetadataLayout. Only that of a resident or retired block can be trimmed.
+  SharedBytes metadata;
+  SharedBytes values;  // All layers in the sealed form, or null if the block is not resident.
+  uint64_t sketch_expiry_tick = 0;  // The metadata is not trimmed before this tick.
   Provenance provenance;
   // The metadata failed its check, or the provenance is revoked. The cache no longer lists the
   // block, which is lost.
@@ -83,13 +87,15 @@ class BlockPin {
 // EvictBlocks runs.
 class BlockCache final : private DeviceObserver {
  public:
-  // `damage` outlives this object.
-  BlockCache(DevicePool& devices, const model::Model& model, const coding::StationSecret& secret,
-             const MemoryPlan& plan, std::vector<std::vector<TokenId>> shared_prefixes,
-             DamageCounter& damage, uint32_t coordinator_id, SelfCheckOptions self_check);
+  // `tasks` and `damage` outlive this object.
+  BlockCache(DevicePool& devices, TaskRunner& tasks, const model::Model& model,
+             const coding::StationSecret& secret, const MemoryPlan& plan,
+             std::vector<std::vector<TokenId>> shared_prefixes, DamageCounter& damage,
+             uint32_t coordinator_id, SelfCheckOptions self_check);
 
   CacheBlock* FindBlock(const Digest& name);
-  // Returns the known block, or adds a non-resident one. `metadata` has passed its check.
+  // Returns the known block, or adds a non-resident one. `metadata` has its sketch, and has passed
+  // its check.
   CacheBlock& AddBlock(const Digest& name, uint32_t index, SharedBytes metadata,
                        Provenance provenance);
   // Returns whether a known block called `name`, if there is one, agrees with `seal`. If not, one
@@ -104,9 +110,19 @@ class BlockCache final : private DeviceObserver {
   CacheBlock* AdoptValues(const Digest& name, SharedBytes values);
   void MarkAsRecentlyUsed(CacheBlock& block) { block.release_order = ++release_count_; }
 
+  // Returns whether the block's metadata has its sketch, which a peer needs. If not, the sketch is
+  // derived again in the background. Either way, it is then kept for some seconds.
+  bool RequireSketch(CacheBlock& block);
+  // Keeps `object` until the next EvictBlocks, so that it can refer to buffers of blocks without
+  // holding evicted ones for long.
+  void HoldUntilEviction(std::shared_ptr<const void> object) {
+    held_objects_.push_back(std::move(object));
+  }
+
   // Returns whether the block's metadata is intact, and retires the block if not.
   bool VerifyMetadata(CacheBlock& block);
-  // As VerifyMetadata, and also checks the resident copy, which it evicts if that is damaged.
+  // As VerifyMetadata, and also checks the resident copy. It evicts a damaged one, or retires its
+  // block if that has no sketch.
   bool VerifyBlock(CacheBlock& block);
 
   // Adds this coordinator to `provenance`.
@@ -133,18 +149,29 @@ class BlockCache final : private DeviceObserver {
   void SetLimits(uint32_t block_limit, uint32_t open_block_count);
   // Also purges the blocks whose provenance is revoked, here and on the devices.
   void EvictBlocks();
-  // Returns how many more blocks of sessions can become resident.
-  size_t CountFreeResidentBlocks() const;
+  // Return the room for further resident blocks of sessions.
+  uint64_t GetFreeResidentBytes() const;
+  size_t CountFreeResidentBlocks() const {
+    return GetFreeResidentBytes() / plan_.block.value_bytes;
+  }
   // Returns whether sealing must wait until the devices have stored earlier blocks.
   bool IsWriteBackFull() const;
-  uint64_t GetResidentBytes() const { return resident_.size() * plan_.block_value_bytes; }
+  uint64_t GetResidentBytes() const { return resident_bytes_; }
+  uint64_t GetMetadataBytes() const { return metadata_bytes_; }
 
+  // Of open blocks.
   const model::KvLayout& GetLayout() const { return layout_; }
+  const model::KvLayout& GetSealedLayout(uint32_t block_index) const {
+    return GetMetadataLayout(block_index).GetKvLayout();
+  }
+  StepRunner& GetStepRunner() { return steps_; }
   const BlockNamer& GetNamer() const { return namer_; }
   const BlockSealer& GetSealer() const { return sealer_; }
   ShareWriter& GetShareWriter() { return writer_; }
   const coding::CacheCodec& GetCodec() const { return sealer_.GetCodec(); }
-  const BlockMetadataLayout& GetMetadataLayout() const { return sealer_.GetMetadataLayout(); }
+  const BlockMetadataLayout& GetMetadataLayout(uint32_t block_index) const {
+    return sealer_.GetMetadataLayout(block_index);
+  }
   DamageCounter& GetDamageCounter() const { return damage_; }
   const std::map<Digest, CacheBlock>& GetBlocks() const { return blocks_; }
 
@@ -162,10 +189,16 @@ class BlockCache final : private DeviceObserver {
                     bool is_pinned);
   CacheBlock* FindByStorageName(const Digest& storage_name);
 
+  static bool IsEvictedEarlier(const CacheBlock* left, const CacheBlock* right);
   uint64_t GetResidentBudget() const;
   bool IsEvictable(const CacheBlock& block) const;
   void EvictValues();
   void EvictBlockValues(CacheBlock& block);
+  // `blocks` are in the order of their eviction.
+  void TrimSketches(std::span<CacheBlock* const> blocks);
+  void SetMetadata(CacheBlock& block, SharedBytes metadata);
+  void RestoreNextSketch();
+  void EndSketchRestoration(SketchComputation& computation);
   // Returns the block's node, which keeps its address valid.
   std::map<Digest, CacheBlock>::node_type RemoveBlock(CacheBlock& block);
   void RetireBlock(CacheBlock& block);
@@ -193,6 +226,11 @@ class BlockCache final : private DeviceObserver {
   uint32_t block_limit_;
   uint32_t open_block_count_ = 0;
   uint64_t release_count_ = 0;
+  uint64_t resident_bytes_ = 0;
+  uint64_t metadata_bytes_ = 0;
+  std::deque<Digest> required_sketch_names_;  // The first one is being derived.
+  std::vector<std::shared_ptr<const void>> held_objects_;
+  StepRunner steps_;  // Its tasks use `sealer_`.
   CallbackGuard guard_;
 };
 

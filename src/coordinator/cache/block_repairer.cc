@@ -23,7 +23,7 @@ BlockRepairer::BlockRepairer(BlockCache& cache, DevicePool& devices, RoundRunner
 void BlockRepairer::HandleTick() {
   allowance_bytes_ = std::min(bytes_per_tick_, allowance_bytes_ + bytes_per_tick_);
   const std::vector<const CachedSequence*> sequences = get_sequences_();
-  RepairResidentBlocks(sequences);
+  RepairNextResidentBlock(sequences);
   ContinueLoading(sequences);
 }
 
@@ -42,12 +42,13 @@ std::vector<uint32_t> BlockRepairer::CountMissingBlocks() const {
   return counts;
 }
 
-void BlockRepairer::RepairResidentBlocks(std::span<const CachedSequence* const> sequences) {
+void BlockRepairer::RepairNextResidentBlock(std::span<const CachedSequence* const> sequences) {
+  if (!repairs_.empty()) return;
   for (const CachedSequence* sequence : sequences) {
     for (const BlockPin& block : sequence->GetBlocks()) {
-      if (block->values == nullptr) continue;
+      if (block->values == nullptr || SelectRepairSlots(*block) == 0) continue;
       const bool is_urgent = cache_.IsWriteBackFull() && !cache_.IsStored(*block);
-      if (allowance_bytes_ > 0 || is_urgent) RepairBlock(*block, *block->values);
+      if (allowance_bytes_ > 0 || is_urgent) return QueueRepair(*block, block->values);
     }
   }
 }
@@ -55,7 +56,8 @@ void BlockRepairer::RepairResidentBlocks(std::span<const CachedSequence* const> 
 void BlockRepairer::ContinueLoading(std::span<const CachedSequence* const> sequences) {
   const size_t max_count = GetFetchBlockCount(cache_.GetLayout());
   const auto needs_repair = [&](const CacheBlock& block) {
-    return cache_.GetMissingSlots(block) != 0;
+    return cache_.GetMissingSlots(block) != 0 &&
+           std::ranges::find(repairs_, block.name, &Repair::name) == repairs_.end();
   };
   const auto start_repair = [&](bool is_background) {
     return std::any_of(sequences.begin(), sequences.end(), [&](const CachedSequence* sequence) {
@@ -65,14 +67,24 @@ void BlockRepairer::ContinueLoading(std::span<const CachedSequence* const> seque
     });
   };
   const auto start_promotion = [&] {
-    const size_t count = std::min(max_count, cache_.CountFreeResidentBlocks());
+    uint64_t free_bytes = cache_.GetFreeResidentBytes();
+    const auto reserve_room = [&](const CacheBlock& block) {
+      const size_t size = cache_.GetSealedLayout(block.index).GetBlockValueSize();
+      const bool has_room = size <= free_bytes;
+      if (has_room) free_bytes -= size;
+      return has_room;
+    };
     return std::any_of(sequences.begin(), sequences.end(), [&](const CachedSequence* sequence) {
-      return TryStartLoad(*sequence, count, false, [](const CacheBlock&) { return true; });
+      return TryStartLoad(*sequence, max_count, false, reserve_room);
     });
   };
   // Between its rounds, a rate-limited load is replaced by any load that sessions wait for.
   const bool is_replaceable = !load_ || (load_->is_background && !load_->is_round_active);
-  if (is_replaceable && !start_repair(false) && !start_promotion() && !load_) start_repair(true);
+  // The repairs of an earlier load hold its values, which no budget counts.
+  if (is_replaceable && repairs_.size() <= 1 && !start_repair(false) && !start_promotion() &&
+      !load_) {
+    start_repair(true);
+  }
   if (load_) FetchNextLayer();
 }
 
@@ -89,8 +101,8 @@ bool BlockRepairer::TryStartLoad(const CachedSequence& sequence, size_t max_bloc
     }
     common_slots &= block->stored_slots;
     load.pins.emplace_back(cache_, *block, BlockPin::Kind::kSession);
-    load.blocks.push_back(&*block);
-    load.values.emplace_back(cache_.GetLayout().GetBlockValueSize());
+    load.blocks.push_back({&*block, block->metadata});
+    load.values.emplace_back(cache_.GetSealedLayout(block->index).GetBlockValueSize());
   }
   if (load.blocks.empty()) return false;
   load_ = std::move(load);
@@ -110,7 +122,7 @@ void BlockRepairer::FetchNextLayer() {
 }
 
 void BlockRepairer::FailLoad(coding::SlotMask failed_slots) {
-  const CacheBlock* block = load_->blocks.back();
+  const CacheBlock* block = load_->blocks.back().block;
   for (const CachedSequence* sequence : get_sequences_()) {
     const std::vector<BlockPin>& blocks = sequence->GetBlocks();
     if (block->index < blocks.size() && &*blocks[block->index] == block)
@@ -121,20 +133,23 @@ void BlockRepairer::FailLoad(coding::SlotMask failed_slots) {
 
 // Runs on any thread, while the active round keeps the load unchanged.
 void BlockRepairer::RestoreLayer(RoundResult result) {
-  const size_t layer_size = cache_.GetLayout().GetLayerValueSize();
   for (size_t i = 0; i < load_->blocks.size(); ++i) {
+    const uint32_t index = load_->blocks[i].block->index;
+    const size_t layer_size = cache_.GetSealedLayout(index).GetLayerValueSize();
     cache_.GetCodec().RestoreLayer(
-        result.values, i,
+        result.values, i, index,
         std::span(load_->values[i]).subspan(load_->layer * layer_size, layer_size));
   }
 }
 
 void BlockRepairer::EndLayer() {
-  const size_t layer_size = cache_.GetLayout().GetLayerValueSize();
+  const size_t layer_count = cache_.GetLayout().GetLayerCount();
   // Parity shares and digests make a fetch up to half as large again as its plain bytes.
-  if (load_->is_background) ChargeBytes(load_->blocks.size() * layer_size * 3 / 2);
+  for (const Bytes& values : load_->values) {
+    if (load_->is_background) ChargeBytes(values.size() / layer_count * 3 / 2);
+  }
   load_->is_round_active = false;
-  if (++load_->layer * layer_size < cache_.GetLayout().GetBlockValueSize()) {
+  if (++load_->layer < layer_count) {
     FetchNextLayer();
   } else {
     FinishLoad();
@@ -142,33 +157,58 @@ void BlockRepairer::EndLayer() {
 }
 
 void BlockRepairer::FinishLoad() {
-  const size_t free_count = cache_.CountFreeResidentBlocks();
+  uint64_t free_bytes = cache_.GetFreeResidentBytes();
   for (size_t i = 0; i < load_->blocks.size(); ++i) {
-    RepairBlock(*load_->blocks[i], load_->values[i]);
-    if (i < free_count) {
-      cache_.MakeResident(*load_->blocks[i], MakeSharedBytes(std::move(load_->values[i])));
+    CacheBlock& block = *load_->blocks[i].block;
+    const SharedBytes values = MakeSharedBytes(std::move(load_->values[i]));
+    if (values->size() <= free_bytes) {
+      free_bytes -= values->size();
+      cache_.MakeResident(block, values);
     }
+    if (SelectRepairSlots(block) != 0) QueueRepair(block, values);
   }
   load_.reset();
   cache_.EvictBlocks();
   ContinueLoading(get_sequences_());
 }
 
-void BlockRepairer::RepairBlock(CacheBlock& block, const Bytes& values) {
-  const coding::SlotMask slots = devices_.SelectUncongestedSlots(cache_.GetMissingSlots(block));
-  if (slots == 0 || !cache_.VerifyMetadata(block)) return;
-  std::optional<std::vector<Bytes>> shares =
-      cache_.GetSealer().EncodeShares(*block.metadata, values, slots);
-  if (!shares) {
-    if (cache_.VerifyBlock(block)) {
-      cache_.GetDamageCounter().ReportDamage(
-          DamageKind::kEncodedShare,
-          fmt::format("a share of cache block {} is encoded again", block.index));
-    }
-    return;
+void BlockRepairer::QueueRepair(const CacheBlock& block, SharedBytes values) {
+  repairs_.push_back({block.name, std::move(values)});
+  if (repairs_.size() == 1) StartNextRepair();
+}
+
+void BlockRepairer::StartNextRepair() {
+  for (; !repairs_.empty(); repairs_.pop_front()) {
+    CacheBlock* block = cache_.FindBlock(repairs_.front().name);
+    const coding::SlotMask slots = block == nullptr ? 0 : SelectRepairSlots(*block);
+    if (slots == 0 || !cache_.VerifyMetadata(*block)) continue;
+    const auto computation = std::make_shared<ShareComputation>(
+        cache_.GetSealer(), block->index, block->metadata, repairs_.front().values, slots);
+    return cache_.GetStepRunner().RunSteps([computation] { return computation->RunStep(); },
+                                           guard_.WrapCallback([this, computation, slots] {
+                                             EndRepair(computation->TakeShares(), slots);
+                                           }));
   }
-  for (const Bytes& share : *shares) ChargeBytes(share.size());
-  repaired_share_count_ += coding::CountSlots(cache_.WriteShares(block, std::move(*shares), slots));
+}
+
+void BlockRepairer::EndRepair(std::optional<std::vector<Bytes>> shares, coding::SlotMask slots) {
+  CacheBlock* block = cache_.FindBlock(repairs_.front().name);
+  repairs_.pop_front();
+  if (block != nullptr && shares) {
+    for (const Bytes& share : *shares) ChargeBytes(share.size());
+    repaired_share_count_ += coding::CountSlots(
+        cache_.WriteShares(*block, std::move(*shares), slots & cache_.GetMissingSlots(*block)));
+  } else if (block != nullptr && cache_.VerifyBlock(*block)) {
+    cache_.GetDamageCounter().ReportDamage(
+        DamageKind::kEncodedShare,
+        fmt::format("a share of cache block {} is encoded again", block->index));
+  }
+  StartNextRepair();
+  // After a failure, the next tick tries again.
+  if (!shares) return;
+  const std::vector<const CachedSequence*> sequences = get_sequences_();
+  RepairNextResidentBlock(sequences);
+  ContinueLoading(sequences);
 }
 
 void BlockRepairer::ChargeBytes(uint64_t byte_count) {

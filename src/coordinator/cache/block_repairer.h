@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <optional>
 #include <span>
@@ -35,7 +36,7 @@ class BlockRepairer {
   // A fetch of all layers of some blocks of one sequence, one layer at a time.
   struct Load {
     std::vector<BlockPin> pins;
-    std::vector<CacheBlock*> blocks;
+    std::vector<RemoteBlock> blocks;
     std::vector<Bytes> values;
     TokenReader tokens;
     uint32_t layer = 0;
@@ -43,7 +44,13 @@ class BlockRepairer {
     bool is_round_active = false;
   };
 
-  void RepairResidentBlocks(std::span<const CachedSequence* const> sequences);
+  // A block whose missing shares wait for their encoding.
+  struct Repair {
+    Digest name{};
+    SharedBytes values;
+  };
+
+  void RepairNextResidentBlock(std::span<const CachedSequence* const> sequences);
   void ContinueLoading(std::span<const CachedSequence* const> sequences);
   // Starts a load of up to `max_block_count` non-resident blocks that satisfy `is_selected`.
   bool TryStartLoad(const CachedSequence& sequence, size_t max_block_count, bool is_background,
@@ -53,7 +60,12 @@ class BlockRepairer {
   void EndLayer();
   void FinishLoad();
   void FailLoad(coding::SlotMask failed_slots);
-  void RepairBlock(CacheBlock& block, const Bytes& values);
+  coding::SlotMask SelectRepairSlots(const CacheBlock& block) const {
+    return devices_.SelectUncongestedSlots(cache_.GetMissingSlots(block));
+  }
+  void QueueRepair(const CacheBlock& block, SharedBytes values);
+  void StartNextRepair();
+  void EndRepair(std::optional<std::vector<Bytes>> shares, coding::SlotMask slots);
   void ChargeBytes(uint64_t byte_count);
 
   BlockCache& cache_;
@@ -64,7 +76,9 @@ class BlockRepairer {
   SequenceSource get_sequences_;
   int64_t allowance_bytes_ = 0;  // A token bucket; negative after a large transfer.
   std::optional<Load> load_;
+  std::deque<Repair> repairs_;  // The first one is being encoded.
   uint64_t repaired_share_count_ = 0;
+  CallbackGuard guard_;
 };
 
 }  // namespace codedlm::coordinator

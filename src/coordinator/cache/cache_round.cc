@@ -25,14 +25,15 @@ struct BlockRecord {
 
 bool VerifyBlockRecords(BlockCache& cache, const std::vector<BlockRecord>& records) {
   return std::ranges::all_of(records, [&](const BlockRecord& record) {
-    if (cache.GetMetadataLayout().IsMetadataIntact(record.name, record.index, *record.metadata))
+    if (cache.GetMetadataLayout(record.index)
+            .IsMetadataIntact(record.name, record.index, *record.metadata))
       return true;
     if (CacheBlock* block = cache.FindBlock(record.name)) cache.VerifyMetadata(*block);
     return false;
   });
 }
 
-coding::CacheRoundDescription DescribeCacheRound(const BlockMetadataLayout& layout,
+coding::CacheRoundDescription DescribeCacheRound(const BlockSealer& sealer,
                                                  coding::CacheOperation operation, uint32_t layer,
                                                  const std::vector<BlockRecord>& records,
                                                  coding::SlotMask slots,
@@ -42,7 +43,7 @@ coding::CacheRoundDescription DescribeCacheRound(const BlockMetadataLayout& layo
     description.block_indexes.push_back(record.index);
     coding::ForEachSlot(slots, [&](uint32_t slot) {
       description.given_checksums[slot].push_back(
-          layout.GetShareChecksums(*record.metadata, slot)[layer]);
+          sealer.GetMetadataLayout(record.index).GetShareChecksums(*record.metadata, slot)[layer]);
     });
   }
   description.tokens = read_tokens();
@@ -62,11 +63,10 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
 
   std::vector<coding::SketchedBlock> sketches;
   std::vector<BlockRecord> records;
-  const BlockMetadataLayout& layout = cache.GetMetadataLayout();
-  for (const CacheBlock* block : round.blocks) {
+  for (const auto& [block, metadata] : round.blocks) {
     protocol::AppendBlockName(*work.mutable_block_names(), block->storage_name);
-    records.push_back({block->name, block->index, block->metadata});
-    sketches.push_back({block->index, layout.GetSketch(*block->metadata)});
+    records.push_back({block->name, block->index, metadata});
+    sketches.push_back({block->index, cache.GetMetadataLayout(block->index).GetSketch(*metadata)});
     spec.candidate_slots &= block->stored_slots;
   }
   const coding::RoundShape shape = cache.GetCodec().GetRoundShape(
@@ -78,7 +78,7 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
     return keys.MakeCheck(operation, layer, row_count, sketches, input);
   };
   spec.describe_round = std::bind_front(
-      DescribeCacheRound, std::cref(layout), round.operation, round.layer, records,
+      DescribeCacheRound, std::cref(cache.GetSealer()), round.operation, round.layer, records,
       spec.candidate_slots & cache.GetCodec().GetCode().GetAllSlots(), std::move(round.tokens));
   spec.verify_sources = [&cache, &keys, records] {
     return cache.GetSealer().VerifyKeys(keys) && VerifyBlockRecords(cache, records);
@@ -94,10 +94,11 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
   spec.on_failed = [&cache, &keys, blocks = std::vector(round.blocks.begin(), round.blocks.end()),
                     on_failed = std::move(callbacks.on_failed)](coding::SlotMask failed_slots) {
     if (!cache.GetSealer().VerifyKeys(keys)) failed_slots = 0;
-    for (CacheBlock* block : blocks) {
-      if (!cache.VerifyMetadata(*block)) failed_slots = 0;
+    for (const auto& [block, metadata] : blocks) {
+      // The block may have got other metadata since the round started.
+      if (!cache.VerifyMetadata(*block) || metadata != block->metadata) failed_slots = 0;
     }
-    for (CacheBlock* block : blocks) block->RecordFailedSlots(failed_slots);
+    for (const RemoteBlock& remote : blocks) remote.block->RecordFailedSlots(failed_slots);
     on_failed(failed_slots);
   };
   const ByteView input = round.input ? ByteView(*round.input) : ByteView();

@@ -18,7 +18,7 @@ struct CacheRound {
   uint32_t row_count = 1;
   SharedBytes input;
   // In position order, and pinned until the round ends or its lane is cancelled.
-  std::span<CacheBlock* const> blocks;
+  std::span<const RemoteBlock> blocks;
   TokenReader tokens;
 };
 
@@ -36,7 +36,7 @@ struct CacheRoundCallbacks {
 void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
                      CacheRoundCallbacks callbacks);
 
-// Returns how many blocks one kFetch round should cover.
+// Returns how many blocks one kFetch round should cover. `layout` has 8 bits.
 size_t GetFetchBlockCount(const model::KvLayout& layout);
 
 }  // namespace codedlm::coordinator

@@ -2,8 +2,13 @@
 
 #include <algorithm>
 
+#include "model/kv_narrowing.h"
+
 namespace codedlm::coordinator {
 namespace {
+
+// Sealing that lags by more layers no longer yields to the passes of answers.
+constexpr uint32_t kMaxBulkSealLayerCount = 4;
 
 // Calls `visit(block_index, first, last)` for each block that has some of the positions
 // [begin, end). They are [first, last) within the block.
@@ -62,7 +67,7 @@ void CachedSequence::AttachCachedBlocks() {
     if (block == nullptr || cache_.IsLost(*block)) return;
     blocks_.emplace_back(cache_, *block, pin_kind_);
     provenance_.AddSource(block->provenance);
-    open_blocks_.clear();
+    DropOpenBlocks();
     computed_count_ = blocks_.size() * model::kBlockPositions;
   }
 }
@@ -70,7 +75,7 @@ void CachedSequence::AttachCachedBlocks() {
 void CachedSequence::TruncateBlocks(size_t block_count) {
   // Releasing from the end makes a prefix more recently used than what follows it.
   while (blocks_.size() > block_count) blocks_.pop_back();
-  open_blocks_.clear();
+  DropOpenBlocks();
   computed_count_ = blocks_.size() * model::kBlockPositions;
   provenance_ = {};
   for (const BlockPin& block : blocks_) provenance_.AddSource(block->provenance);
@@ -102,42 +107,95 @@ void CachedSequence::RecordFailedSlots(coding::SlotMask slots) const {
 void CachedSequence::PrepareChunk(uint32_t row_count) {
   VerifyTokens();
   cache_.RecordOwnComputation(provenance_);
-  seals_.clear();
+  CancelSealing();
+  chunk_row_count_ = row_count;
+  context_.reset();
   is_chunk_damaged_ = false;
   initial_damage_count_ = cache_.GetDamageCounter().GetTotalCount();
   const size_t count = DivideRoundingUp(GetOpenCount() + row_count, model::kBlockPositions);
   while (open_blocks_.size() > count) open_blocks_.pop_back();
   while (open_blocks_.size() < count) open_blocks_.emplace_back(cache_.GetLayout());
-}
-
-void CachedSequence::GetLayerViews(uint32_t layer, std::vector<model::KvLayerView>& views) {
-  views.clear();
-  for (const BlockPin& block : blocks_) {
-    views.push_back(
-        cache_.GetMetadataLayout().GetLayerView(*block->metadata, block->values.get(), layer));
+  const size_t full_count = (GetOpenCount() + row_count) / model::kBlockPositions;
+  for (size_t i = 0; i < count; ++i) {
+    open_blocks_[i].SetSealedLayout(i < full_count ? cache_.GetSealedLayout(blocks_.size() + i)
+                                                   : GetLayout());
   }
-  for (const OpenBlock& block : open_blocks_) views.push_back(block.GetLayerView(layer));
-  for (model::KvLayerView& view : views) view.is_damaged = &is_chunk_damaged_;
 }
 
-void CachedSequence::SealChunk(uint32_t row_count) {
-  while (!is_chunk_damaged_ &&
-         seals_.size() < (GetOpenCount() + row_count) / model::kBlockPositions) {
-    const size_t index = blocks_.size() + seals_.size();
-    std::optional<BlockSeal> seal =
-        cache_.GetSealer().SealBlock(names_[index], index, open_blocks_[seals_.size()]);
-    if (seal) {
-      seals_.push_back(std::move(*seal));
+std::shared_ptr<const SealedContext> CachedSequence::GetLayerViews(
+    uint32_t layer, uint32_t first_position, std::vector<model::KvLayerView>& views) {
+  std::shared_ptr<const SealedContext> context = context_.lock();
+  if (context == nullptr) {
+    context_ = context = MakeSealedContext();
+    cache_.HoldUntilEviction(context);
+  }
+  views.clear();
+  for (const model::KvLayerView& view : context->first_layer_views)
+    views.push_back(cache_.GetMetadataLayout(views.size()).SelectLayer(view, layer));
+  for (const OpenBlock& block : open_blocks_) {
+    const bool is_full = views.size() < first_position / model::kBlockPositions;
+    views.emplace_back(is_full ? block.GetSealedLayerView(layer) : block.GetLayerView(layer))
+        .is_damaged = &is_chunk_damaged_;
+  }
+  return context;
+}
+
+std::shared_ptr<const SealedContext> CachedSequence::MakeSealedContext() {
+  auto context = std::make_shared<SealedContext>();
+  context->first_layer_views.reserve(blocks_.size());
+  context->buffers.reserve(2 * blocks_.size());
+  for (const BlockPin& block : blocks_) {
+    const BlockMetadataLayout& layout = cache_.GetMetadataLayout(block->index);
+    context->first_layer_views
+        .emplace_back(layout.GetLayerView(*block->metadata, block->values.get(), 0))
+        .is_damaged = &is_chunk_damaged_;
+    if (block->values == nullptr) {
+      context->remote_blocks.push_back({&*block, block->metadata});
     } else {
-      is_chunk_damaged_ = true;
+      context->buffers.insert(context->buffers.end(), {block->metadata, block->values});
     }
   }
+  return context;
+}
+
+void CachedSequence::StartSealingLayer(uint32_t layer, uint32_t end) {
+  if (end != computed_count_ + chunk_row_count_ || is_chunk_damaged_) return;
+  CreateSealComputations(chunk_row_count_);
+  for (const std::shared_ptr<SealComputation>& computation : seal_computations_) {
+    const bool is_bulk = computation->AddReadyLayers(layer + 1) <= kMaxBulkSealLayerCount;
+    cache_.GetStepRunner().RunSteps([computation] { return computation->RunStep(); }, nullptr,
+                                    is_bulk);
+  }
+}
+
+void CachedSequence::CreateSealComputations(uint32_t row_count) {
+  for (size_t i = seal_computations_.size();
+       i < (GetOpenCount() + row_count) / model::kBlockPositions; ++i) {
+    const size_t index = blocks_.size() + i;
+    seal_computations_.push_back(std::make_shared<SealComputation>(
+        cache_.GetSealer(), names_[index], index, open_blocks_[i]));
+  }
+}
+
+void CachedSequence::CancelSealing() {
+  for (const auto& computation : std::exchange(seal_computations_, {})) computation->Cancel();
+  seals_.clear();
+}
+
+void CachedSequence::DropOpenBlocks() {
+  CancelSealing();
+  open_blocks_.clear();
 }
 
 bool CachedSequence::VerifyChunk(uint32_t row_count) {
   if (cache_.IsRevoked(provenance_)) return false;
   if (!VerifyTokens()) is_chunk_damaged_ = true;
-  SealChunk(row_count);
+  CreateSealComputations(row_count);
+  while (!is_chunk_damaged_ && seals_.size() < seal_computations_.size()) {
+    std::optional<BlockSeal> seal = seal_computations_[seals_.size()]->TakeSeal();
+    if (seal) seals_.push_back(std::move(*seal));
+    is_chunk_damaged_ = !seal;
+  }
   for (size_t i = 0; i < seals_.size() && !is_chunk_damaged_; ++i) {
     if (cache_.AgreesWithKnownBlock(names_[blocks_.size() + i], seals_[i])) continue;
     TruncateBlocks(blocks_.size());
@@ -156,7 +214,7 @@ bool CachedSequence::VerifyTokens() {
 
 // A retired block is lost, so the session's next preparation drops it.
 void CachedSequence::RepairBlocks() {
-  seals_.clear();
+  CancelSealing();
   for (const BlockPin& block : blocks_) cache_.VerifyBlock(*block);
   DamageCounter& damage = cache_.GetDamageCounter();
   // Damage that no check finds any more was in the chunk's own positions or buffers.
@@ -171,9 +229,10 @@ void CachedSequence::RepairBlocks() {
 void CachedSequence::CommitChunk(uint32_t row_count) {
   computed_count_ += row_count;
   CODEDLM_CHECK(blocks_.size() + seals_.size() == computed_count_ / model::kBlockPositions);
+  seal_computations_.clear();
   for (BlockSeal& seal : std::exchange(seals_, {})) {
     CacheBlock& block = cache_.AddSealedBlock(names_[blocks_.size()], blocks_.size(),
-                                              std::move(open_blocks_.front()).TakeValues(),
+                                              std::move(open_blocks_.front()).TakeSealedValues(),
                                               std::move(seal), provenance_);
     provenance_.AddSource(block.provenance);  // A known block keeps its own.
     open_blocks_.erase(open_blocks_.begin());
@@ -196,17 +255,25 @@ bool CachedSequence::DeserializeLayer(uint32_t layer, uint32_t begin, uint32_t e
   if (bytes.size() != (end - begin) * position_size) return false;
   ForEachBlockPart(begin, end, [&](size_t index, size_t first, size_t last) {
     const ByteView part = bytes.first((last - first) * position_size);
-    open_blocks_[index - blocks_.size()].DeserializePositions(part, first, last, layer);
+    OpenBlock& block = open_blocks_[index - blocks_.size()];
+    block.DeserializePositions(part, first, last, layer);
+    // Slices arrive in the order of their positions, so the layer is then full.
+    const model::KvLayerView view = block.GetLayerView(layer);
+    if (last == model::kBlockPositions && view.narrowed.values != nullptr &&
+        !model::NarrowLayer(GetLayout(), view)) {
+      is_chunk_damaged_ = true;
+    }
     bytes = bytes.subspan(part.size());
   });
   return true;
 }
 
 void CachedSequence::AttachRemoteSealedBlocks() {
+  CancelSealing();
   for (OpenBlock& open_block : open_blocks_) {
     if (blocks_.size() == names_.size()) break;
-    CacheBlock* block = cache_.AdoptValues(names_[blocks_.size()],
-                                           MakeSharedBytes(std::move(open_block).TakeValues()));
+    CacheBlock* block = cache_.AdoptValues(
+        names_[blocks_.size()], MakeSharedBytes(std::move(open_block).TakeSealedValues()));
     if (block == nullptr) break;
     blocks_.emplace_back(cache_, *block, pin_kind_);
   }
@@ -237,7 +304,7 @@ void CachedSequence::AdoptOpenBlock(PartialBlock block) {
   if (count == 0) return;
   computed_count_ += count;
   provenance_.AddSource(block.GetProvenance());
-  open_blocks_.clear();
+  DropOpenBlocks();
   open_blocks_.push_back(std::move(block).TakeBlock());
 }
 

@@ -15,6 +15,20 @@ namespace codedlm::coordinator {
 // Returns the current tokens of a sequence, without any memory damage.
 using TokenReader = std::function<std::vector<TokenId>()>;
 
+// A block that is read from the devices, with the metadata that it had when it was not resident.
+struct RemoteBlock {
+  CacheBlock* block = nullptr;
+  SharedBytes metadata;
+};
+
+// The sealed blocks of a sequence at one time. It keeps their buffers through evictions and
+// repairs.
+struct SealedContext {
+  std::vector<model::KvLayerView> first_layer_views;  // By block.
+  std::vector<RemoteBlock> remote_blocks;
+  std::vector<SharedBytes> buffers;
+};
+
 // One session's tokens and the cache of its computed positions: sealed blocks, then open ones.
 class CachedSequence {
  public:
@@ -63,12 +77,15 @@ class CachedSequence {
 
   // Allocates the open blocks for the next `row_count` positions.
   void PrepareChunk(uint32_t row_count);
-  // Writes one view for each sealed block and each open block of the prepared chunk. Attention
-  // verifies what it reads through them.
-  void GetLayerViews(uint32_t layer, std::vector<model::KvLayerView>& views);
-  // Optional, and the only method for any thread: does the arithmetic for the blocks that the
-  // computed chunk completes, which VerifyChunk otherwise does.
-  void SealChunk(uint32_t row_count);
+  // Writes one view for each sealed block and each open block of the prepared chunk. They are
+  // for rows from `first_position` on, and attention verifies what it reads through them. They are
+  // valid while the result is held.
+  std::shared_ptr<const SealedContext> GetLayerViews(uint32_t layer, uint32_t first_position,
+                                                     std::vector<model::KvLayerView>& views);
+  // States that `layer` has all positions before `end`. If those are all of the prepared chunk, the
+  // blocks that it completes are sealed in that layer by background tasks. VerifyChunk does
+  // whatever these have not done.
+  void StartSealingLayer(uint32_t layer, uint32_t end);
   // Returns whether everything that the computed chunk has read or written was intact, and is not
   // revoked. If not, the chunk's results must be discarded, and the damage is repaired, which can
   // drop positions.
@@ -93,6 +110,7 @@ class CachedSequence {
   uint32_t GetOpenCount() const { return computed_count_ % model::kBlockPositions; }
   // The open block exists if GetOpenCount() is positive.
   const OpenBlock& GetOpenBlock() const { return open_blocks_.front(); }
+  std::span<const OpenBlock> GetOpenBlocks() const { return open_blocks_; }
   // Returns how many of the next positions `block` has; 0 unless GetOpenCount() is 0.
   size_t CountReusablePositions(const PartialBlock& block) const;
   // Takes over those positions of the intact `block`.
@@ -103,6 +121,12 @@ class CachedSequence {
   // Returns whether the tokens were intact, and repairs them.
   bool VerifyTokens();
   void RepairBlocks();
+  std::shared_ptr<const SealedContext> MakeSealedContext();
+  // Creates the seal computations of the blocks that `row_count` more positions complete.
+  void CreateSealComputations(uint32_t row_count);
+  // Call before any change of the open blocks.
+  void CancelSealing();
+  void DropOpenBlocks();
 
   BlockCache& cache_;
   BlockPin::Kind pin_kind_;
@@ -116,7 +140,11 @@ class CachedSequence {
   Provenance provenance_;
 
   // Of the prepared chunk.
-  std::vector<BlockSeal> seals_;  // For the first open blocks.
+  uint32_t chunk_row_count_ = 0;
+  std::weak_ptr<const SealedContext> context_;
+  // These two are for the first open blocks.
+  std::vector<std::shared_ptr<SealComputation>> seal_computations_;
+  std::vector<BlockSeal> seals_;
   std::atomic<bool> is_chunk_damaged_ = false;
   uint64_t initial_damage_count_ = 0;
 };

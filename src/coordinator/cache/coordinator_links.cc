@@ -164,8 +164,9 @@ CacheBlock* AddRemoteBlock(BlockCache& cache, const proto::BlockMetadata& descri
                            const SharedBytes& metadata) {
   const std::optional<Digest> name = ReadDigest(description.name());
   Provenance provenance = ReadProvenance(description);
-  if (!name || cache.IsRevoked(provenance) ||
-      !cache.GetMetadataLayout().IsMetadataIntact(*name, description.index(), *metadata)) {
+  const BlockMetadataLayout& layout = cache.GetMetadataLayout(description.index());
+  if (!name || cache.IsRevoked(provenance) || !layout.HasSketch(*metadata) ||
+      !layout.IsMetadataIntact(*name, description.index(), *metadata)) {
     return nullptr;
   }
   return &cache.AddBlock(*name, description.index(), metadata, std::move(provenance));

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "model/presets.h"
-#include "protocol/frames.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -21,30 +20,49 @@ TEST(MemoryPlanTest, MainJobFitsOnBoards) {
   const MemoryPlan plan = *PlanStation(*model::GetPresetConfig("13b"));
   EXPECT_GE(plan.block_capacity / 3, 9 * CountReservedBlocks(4400));
   EXPECT_GE(plan.session_capacity, 27);
-  EXPECT_LE(plan.shard_bytes + plan.block_capacity * plan.block_share_bytes, kBoardBytes);
+  EXPECT_LE(plan.shard_bytes + plan.block_capacity * plan.block.share_bytes, kBoardBytes);
   EXPECT_TRUE(plan.CheckSessionFits(8192).IsOk());
 }
 
 TEST(MemoryPlanTest, ResidentBudgetYieldsToMetadata) {
   const MemoryPlan plan = *PlanStation(*model::GetPresetConfig("13b"));
-  const uint64_t open_bytes = plan.block_value_bytes + plan.block_metadata_bytes;
-  EXPECT_EQ(plan.fixed_bytes + plan.write_back_bytes + plan.GetResidentBudget(1000, 20) +
-                1000 * plan.block_metadata_bytes + 20 * open_bytes,
+  EXPECT_EQ(plan.fixed_bytes + plan.write_back_bytes + plan.GetResidentBudget(500'000'000, 20) +
+                500'000'000 + 20 * plan.session_bytes,
             kBoardBytes);
-  EXPECT_GT(plan.GetResidentBudget(plan.block_capacity, plan.session_capacity), 0);
+  EXPECT_GT(plan.GetResidentBudget(plan.block_capacity * plan.block.metadata_bytes,
+                                   plan.session_capacity),
+            0);
 }
 
-TEST(MemoryPlanTest, LargeVocabularyCostsShardsAndNoEmbeddings) {
+TEST(MemoryPlanTest, NarrowCacheMakesLongSessionsResidentOn17And14Boards) {
+  for (const auto& [code, limits] :
+       {std::pair(*coding::Code::Create(14, 8, 2), MemoryLimits{3, kBoardBytes, kBoardBytes, {}}),
+        {*coding::Code::Create(11, 6, 2), {3, 3'520'000'000, 3'820'000'000, {}}}}) {
+    for (const std::string_view name : {"13b", "14b"}) {
+      model::ModelConfig config = *model::GetPresetConfig(name, 5);
+      config.has_narrow_cache = true;
+      const MemoryPlan plan = *MakeMemoryPlan(config, code, limits);
+      const LoadEstimate load = plan.EstimateLoad(25, 4000);
+      EXPECT_EQ(load.admitted_count, 25) << name;
+      EXPECT_GE(load.resident_budget_bytes, load.value_bytes * (name == "13b" ? 1.1 : 0.9)) << name;
+      // Every session can have a first block, which is larger.
+      EXPECT_LE(plan.session_capacity * plan.first_block.share_bytes +
+                    (plan.block_capacity - plan.session_capacity) * plan.block.share_bytes,
+                plan.device_cache_bytes);
+    }
+  }
+}
+
+TEST(MemoryPlanTest, LargeVocabularyCostsShardsAndLogitsButNoEmbeddings) {
   model::ModelConfig config = *model::GetPresetConfig("13b");
   config.weight_bits = 8;
-  const uint64_t small_bytes = PlanStation(config)->fixed_bytes;
+  const MemoryPlan small_plan = *PlanStation(config);
   config.vocabulary_size += 120'000;
-  const uint64_t added_bytes = PlanStation(config)->fixed_bytes - small_bytes;
-  const uint64_t added_result_bytes =
-      uint64_t{10} * 120'000 * protocol::kMaxRoundInputRows * sizeof(int32_t);
+  const MemoryPlan plan = *PlanStation(config);
   const uint64_t added_weight_count = uint64_t{120'000} * config.hidden_size;
-  EXPECT_GT(added_bytes, added_result_bytes + added_weight_count / 8);
-  EXPECT_LT(added_bytes, added_result_bytes + added_weight_count / 2);
+  EXPECT_GT(plan.fixed_bytes - small_plan.fixed_bytes, added_weight_count / 8);
+  EXPECT_LT(plan.fixed_bytes - small_plan.fixed_bytes, added_weight_count / 2);
+  EXPECT_GE(plan.session_bytes - small_plan.session_bytes, 120'000 * 2 * sizeof(int32_t));
 }
 
 TEST(MemoryPlanTest, RefusesASessionThatCanNeverFit) {

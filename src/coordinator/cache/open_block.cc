@@ -10,9 +10,10 @@
 
 namespace codedlm::coordinator {
 
+// The values are not zeroed, which would fault in all their pages at once.
 OpenBlock::OpenBlock(const model::KvLayout& layout)
     : layout_(layout),
-      values_(layout.GetBlockValueSize(), 0),
+      values_(layout.GetBlockValueSize()),
       scales_(layout.GetBlockScaleSize(), 0),
       checksums_(layout.GetLayerCount() * layout.GetKvHeadCount() * model::kBlockPositions) {}
 
@@ -22,7 +23,35 @@ model::KvLayerView OpenBlock::GetLayerView(uint32_t layer) const {
                            const_cast<uint8_t*>(scales_.data()), layer);
   view.position_checksums =
       const_cast<uint64_t*>(&checksums_[layer * layout_.GetKvHeadCount() * model::kBlockPositions]);
+  if (narrow_) {
+    const model::KvLayerView narrow = GetSealedLayerView(layer);
+    view.narrowed = {narrow.values, narrow.scales,
+                     const_cast<model::KvHeadChecksums*>(narrow.head_checksums)};
+  }
   return view;
+}
+
+void OpenBlock::SetSealedLayout(const model::KvLayout& sealed_layout) {
+  if (!sealed_layout.IsNarrow()) return narrow_.reset();
+  if (narrow_) return;
+  narrow_ = {
+      sealed_layout, Bytes(sealed_layout.GetBlockValueSize()),
+      Bytes(sealed_layout.GetBlockScaleSize()),
+      std::vector<model::KvHeadChecksums>(layout_.GetLayerCount() * layout_.GetKvHeadCount())};
+}
+
+model::KvLayerView OpenBlock::GetSealedLayerView(uint32_t layer) const {
+  if (!narrow_) return GetLayerView(layer);
+  model::KvLayerView view = narrow_->layout.GetLayerView(
+      reinterpret_cast<int8_t*>(const_cast<uint8_t*>(narrow_->values.data())),
+      const_cast<uint8_t*>(narrow_->scales.data()), layer);
+  view.head_checksums = &narrow_->checksums[layer * layout_.GetKvHeadCount()];
+  return view;
+}
+
+std::vector<ByteView> OpenBlock::ListNarrowMemory() const {
+  if (!narrow_) return {};
+  return {narrow_->values, narrow_->scales, ViewBytes(narrow_->checksums)};
 }
 
 bool OpenBlock::IsIntact(size_t position_count) const {

@@ -21,6 +21,13 @@ class OpenBlock {
   model::KvLayerView GetLayerView(uint32_t layer) const;
   bool IsIntact(size_t position_count) const;
 
+  // Allocates the narrow form if `sealed_layout` is narrow, and releases it otherwise. While it
+  // exists, the views have `narrowed`, so storing the last position of a layer fills it.
+  void SetSealedLayout(const model::KvLayout& sealed_layout);
+  // Returns the narrow form, with head_checksums, if there is one. Otherwise as GetLayerView.
+  model::KvLayerView GetSealedLayerView(uint32_t layer) const;
+  Bytes TakeSealedValues() && { return std::move(narrow_ ? narrow_->values : values_); }
+
   // Copy positions [begin, end), with their checksums, to and from GetSerializedSize bytes. With
   // `layer` they copy only that layer, whose size follows from KvLayout::GetSingleLayerLayout.
   static size_t GetSerializedSize(const model::KvLayout& layout, size_t position_count);
@@ -31,13 +38,21 @@ class OpenBlock {
   const Bytes& GetValues() const { return values_; }
   const Bytes& GetScales() const { return scales_; }
   ByteView ViewChecksums() const { return ViewBytes(checksums_); }
-  Bytes TakeValues() && { return std::move(values_); }
+  std::vector<ByteView> ListNarrowMemory() const;
 
  private:
+  struct NarrowForm {
+    model::KvLayout layout;
+    Bytes values;
+    Bytes scales;
+    std::vector<model::KvHeadChecksums> checksums;  // [layer][KV head]
+  };
+
   model::KvLayout layout_;
   Bytes values_;
   Bytes scales_;
   std::vector<uint64_t> checksums_;  // [layer][KV head][position]
+  std::optional<NarrowForm> narrow_;
 };
 
 // The computed positions of an open block outside a session, labelled with the tokens that they

@@ -54,14 +54,18 @@ void PrefixExchange::OnCoordinatorMessage(uint32_t peer, const proto::CacheExcha
 void PrefixExchange::AnswerQuery(uint32_t peer, const proto::PrefixQuery& query) {
   bool is_pending = false;
   uint32_t index = query.first_index();
-  for (const Digest& name :
-       protocol::SplitBlockNames(query.names()).value_or(std::vector<Digest>())) {
+  const std::vector<Digest> names =
+      protocol::SplitBlockNames(query.names()).value_or(std::vector<Digest>());
+  for (const Digest& name : names) {
+    if (CacheBlock* block = cache_.FindBlock(name)) cache_.RequireSketch(*block);
+  }
+  for (const Digest& name : names) {
     CacheBlock* block = cache_.FindBlock(name);
     if (block == nullptr || !cache_.VerifyMetadata(*block)) {
       is_pending = ClaimBlock(peer, name, index);
       break;
     }
-    if (!cache_.IsStored(*block) || !peers_.CanSend(peer)) {
+    if (!cache_.IsStored(*block) || !peers_.CanSend(peer) || !cache_.RequireSketch(*block)) {
       // A write to a device that was excluded meanwhile is never acknowledged.
       const bool is_write_pending =
           block->written_slots != 0 &&

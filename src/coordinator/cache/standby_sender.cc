@@ -3,9 +3,18 @@
 #include "protocol/frames.h"
 
 namespace codedlm::coordinator {
+namespace {
 
-StandbySender::StandbySender(BlockCache& cache, CoordinatorLinks& peers)
-    : cache_(cache), peers_(peers) {
+// A burst holds a gigabit link for 0.5 ms, and the pause after it leaves rounds two thirds of the
+// link.
+constexpr size_t kStandbyBurstBytes = 64 << 10;
+constexpr Duration kStandbyPausePerByte = std::chrono::nanoseconds(25);
+
+}  // namespace
+
+StandbySender::StandbySender(EventLoop& loop, BlockCache& cache, CoordinatorLinks& peers,
+                             std::function<void()> on_ready)
+    : loop_(loop), cache_(cache), peers_(peers), on_ready_(std::move(on_ready)) {
   peers_.AddObserver(*this);
 }
 
@@ -29,20 +38,25 @@ void StandbySender::SendUpdates(const std::string& request_id, CachedSequence& s
     CacheBlock& block = *blocks[stream.block_count];
     // The standby would take an unwritten block for a lost one. Until the devices store the block,
     // a takeover continues from the open block that preceded it.
-    if (!cache_.IsStored(block) || !peers_.CanSend(stream.standby) ||
-        !cache_.VerifyMetadata(block)) {
+    if (is_paused_ || !cache_.IsStored(block) || !peers_.CanSend(stream.standby) ||
+        !cache_.RequireSketch(block) || !cache_.VerifyMetadata(block)) {
       return;
     }
     proto::CacheExchangeMessage message;
     message.mutable_standby_block()->set_request_id(request_id);
     DescribeBlock(block, *message.mutable_standby_block()->mutable_block());
-    peers_.SendMessage(stream.standby, message, block.metadata);
+    SendUpdate(stream.standby, message, block.metadata);
     stream.open_count = 0;
   }
+  SendOpenPositions(request_id, sequence, stream);
+}
 
+void StandbySender::SendOpenPositions(const std::string& request_id, const CachedSequence& sequence,
+                                      Stream& stream) {
+  const std::vector<BlockPin>& blocks = sequence.GetBlocks();
   // During a prefill the open block is soon replaced, and a takeover recomputes it in one step.
   // While lost blocks are recomputed, the standby is ahead and what it has stays valid.
-  if (sequence.GetPendingCount() > 1 || stream.block_count > blocks.size() ||
+  if (is_paused_ || sequence.GetPendingCount() > 1 || stream.block_count > blocks.size() ||
       stream.open_count >= sequence.GetOpenCount() || !peers_.CanSend(stream.standby)) {
     return;
   }
@@ -57,10 +71,23 @@ void StandbySender::SendUpdates(const std::string& request_id, CachedSequence& s
   const auto open_tokens = sequence.GetTokens().begin() + blocks.size() * model::kBlockPositions;
   positions.mutable_tokens()->Add(open_tokens + stream.open_count,
                                   open_tokens + sequence.GetOpenCount());
-  peers_.SendMessage(stream.standby, message,
-                     MakeSharedBytes(sequence.GetOpenBlock().SerializePositions(
-                         stream.open_count, sequence.GetOpenCount())));
+  SendUpdate(stream.standby, message,
+             MakeSharedBytes(sequence.GetOpenBlock().SerializePositions(stream.open_count,
+                                                                        sequence.GetOpenCount())));
   stream.open_count = sequence.GetOpenCount();
+}
+
+void StandbySender::SendUpdate(uint32_t standby, const proto::CacheExchangeMessage& message,
+                               SharedBytes payload) {
+  burst_bytes_ += payload->size();
+  peers_.SendMessage(standby, message, std::move(payload));
+  if (burst_bytes_ < kStandbyBurstBytes) return;
+  is_paused_ = true;
+  loop_.ScheduleTask(std::exchange(burst_bytes_, 0) * kStandbyPausePerByte,
+                     guard_.WrapCallback([this] {
+                       is_paused_ = false;
+                       on_ready_();
+                     }));
 }
 
 bool StandbySender::IsCurrent(const std::string& request_id, const CachedSequence& sequence) const {

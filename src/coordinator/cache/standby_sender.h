@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -11,17 +12,21 @@
 namespace codedlm::coordinator {
 
 // Streams each session's block metadata and open block to the coordinator that would take it over.
-// It sends the difference from what the standby has, so a slow link delays only the standby.
+// It sends the difference from what the standby has, so a slow link delays only the standby. Large
+// updates are paced, because a pass's rounds would wait for their serialization and for the link.
 class StandbySender final : private CoordinatorObserver {
  public:
-  StandbySender(BlockCache& cache, CoordinatorLinks& peers);
+  // `on_ready` is called when a pause has ended. The caller then sends the updates again.
+  StandbySender(EventLoop& loop, BlockCache& cache, CoordinatorLinks& peers,
+                std::function<void()> on_ready);
 
   // Tells the previous standby, if any, to drop the session.
   void SetStandby(const std::string& request_id, std::optional<uint32_t> standby);
   // While commits are delayed, a standby keeps its open block, in which the committed tokens end.
   void SetCommitsDelayed(bool is_delayed) { are_commits_delayed_ = is_delayed; }
-  // `sequence` must not change during the call; it may be in a pass.
+  // `sequence` must not change during the call; it may be in a pass. Does nothing during a pause.
   void SendUpdates(const std::string& request_id, CachedSequence& sequence);
+  bool IsPaused() const { return is_paused_; }
   // Returns whether the session has a standby that does not defer moves, and has sent it every
   // computed position.
   bool IsCurrent(const std::string& request_id, const CachedSequence& sequence) const;
@@ -38,10 +43,20 @@ class StandbySender final : private CoordinatorObserver {
                             const SharedBytes& payload) override;
   void OnCoordinatorDisconnected(uint32_t peer) override;
 
+  void SendOpenPositions(const std::string& request_id, const CachedSequence& sequence,
+                         Stream& stream);
+  void SendUpdate(uint32_t standby, const proto::CacheExchangeMessage& message,
+                  SharedBytes payload);
+
+  EventLoop& loop_;
   BlockCache& cache_;
   CoordinatorLinks& peers_;
+  std::function<void()> on_ready_;
   std::map<std::string, Stream> streams_;
   bool are_commits_delayed_ = false;
+  bool is_paused_ = false;
+  size_t burst_bytes_ = 0;  // Sent since the last pause.
+  CallbackGuard guard_;
 };
 
 }  // namespace codedlm::coordinator

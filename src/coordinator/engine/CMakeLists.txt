@@ -4,3 +4,12 @@ codedlm_add_module(engine
   TEST_DEPENDS codedlm_bit_flips codedlm_device codedlm_fakes codedlm_faulty_device)
 
 codedlm_shard_test(engine_test 4)
+
+if(CODEDLM_BUILD_TESTS)
+  # Blocks differ between the arithmetic versions, and the run above has version 2.
+  add_test(NAME engine_test_version_1 COMMAND engine_test
+           --gtest_filter=*Cache*:*Resident*:*Damaged*:*Integrity*:*Sketch*:*Spreading*:*Reuse*)
+  set_tests_properties(engine_test_version_1 PROPERTIES
+    ENVIRONMENT CODEDLM_TEST_ARITHMETIC_VERSION_1=1
+    ENVIRONMENT_MODIFICATION GTEST_OUTPUT=string_append:engine_test_version_1.xml)
+endif()

@@ -25,9 +25,13 @@ TEST_P(ResidentBudgetTest, GivesTheReferenceTokensWithinTheBudget) {
   StartJob(0, "long", MakePrompt(1, 500), 80);
   StartJob(0, "short", MakePrompt(2, 60), 80);
   ExpectReferenceAnswers();
-  const uint64_t block_bytes = model::KvLayout(model_.GetConfig()).GetBlockValueSize();
-  EXPECT_EQ(engines_[0]->status.resident_cache_bytes,
-            std::min<uint64_t>(GetParam(), 11) * block_bytes);
+  const model::KvLayout layout(model_.GetConfig());
+  const uint64_t block_bytes = layout.GetBlockValueSize();
+  const uint64_t max_bytes =
+      std::min(GetParam() * block_bytes,
+               2 * block_bytes + 9 * layout.GetSealedLayout(1).GetBlockValueSize());
+  EXPECT_LE(engines_[0]->status.resident_cache_bytes, max_bytes);
+  EXPECT_GT(engines_[0]->status.resident_cache_bytes + block_bytes, max_bytes);
   EXPECT_EQ(SumCounter(&GeneratorCounters::cache_rounds) > 0, GetParam() < 11);
   EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
 }
@@ -121,8 +125,9 @@ TEST_F(EngineCacheTest, FollowUpOnAnotherOwnerReusesTheAnswerAndMakesItResident)
   ExpectReferenceAnswers();
   EXPECT_EQ(cached_counts_["first"], 0);
   EXPECT_EQ(cached_counts_["second"], prompt.size() - 1);
+  const model::KvLayout layout(model_.GetConfig());
   EXPECT_EQ(engines_[1]->status.resident_cache_bytes,
-            2 * model::KvLayout(model_.GetConfig()).GetBlockValueSize());
+            layout.GetBlockValueSize() + layout.GetSealedLayout(1).GetBlockValueSize());
 }
 
 TEST_F(EngineCacheTest, ScopesShareOnlyTheSharedPrefixes) {

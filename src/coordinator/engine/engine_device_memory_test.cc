@@ -19,7 +19,7 @@ class EngineDeviceMemoryTest : public EngineFixture {
     tuning_.spreads_prompts = false;
     const MemoryPlan plan =
         *MakeMemoryPlan(model_.GetConfig(), code_, {kEngineCount, kMemoryBytes, kMemoryBytes, {}});
-    device_memory_bytes_ = plan.shard_bytes + block_capacity_ * plan.block_share_bytes;
+    device_memory_bytes_ = plan.shard_bytes + block_capacity_ * plan.block.share_bytes;
   }
 
   std::string StartJobWithBlocks(uint32_t owner, uint32_t block_count, uint32_t answer_length = 2) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <cstdlib>
 #include <map>
 #include <memory>
 #include <set>
@@ -184,7 +185,10 @@ class EngineFixture : public ::testing::Test {
   }
 
   static model::ModelConfig MakeModelConfig() {
-    model::ModelConfig config = *model::GetPresetConfig("tiny");
+    // CMakeLists.txt runs the tests of the cache a second time with this variable set.
+    const bool is_version_1 = std::getenv("CODEDLM_TEST_ARITHMETIC_VERSION_1") != nullptr;
+    model::ModelConfig config = *model::GetPresetConfig("tiny", 4, is_version_1 ? 1 : 2);
+    config.has_narrow_cache = !is_version_1;
     config.layer_count = 2;
     return config;
   }
@@ -193,7 +197,9 @@ class EngineFixture : public ::testing::Test {
     const coding::StationSecret secret = secret_;
     MemoryPlan plan =
         *MakeMemoryPlan(model_.GetConfig(), code_, {kEngineCount, kMemoryBytes, kMemoryBytes, {}});
-    plan.resident_limit_bytes = resident_block_count_ * plan.block_value_bytes;
+    plan.resident_limit_bytes = resident_block_count_ * plan.first_block.value_bytes;
+    if (const auto entry = cache_bytes_.find(id); entry != cache_bytes_.end())
+      plan.cache_bytes = plan.write_back_bytes + entry->second;
     plan.block_capacity = block_capacity_;
     const auto derive_keys = [=, this] {
       return coding::WeightKeys::Derive(code_, model_, secret);
@@ -226,7 +232,8 @@ class EngineFixture : public ::testing::Test {
   coding::Code code_ = *coding::Code::Create(kDeviceCount, 8, 2);
   EngineTuning tuning_;
   std::vector<std::vector<TokenId>> shared_prefixes_;
-  uint64_t resident_block_count_ = 1000;
+  uint64_t resident_block_count_ = 1000;      // Of 8-bit blocks.
+  std::map<uint32_t, uint64_t> cache_bytes_;  // By engine: for metadata, sessions and values.
   uint32_t block_capacity_ = 3000;
   uint64_t device_memory_bytes_ = kMemoryBytes;  // For shards and block shares.
   bool is_disk_full_ = false;

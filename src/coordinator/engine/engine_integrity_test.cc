@@ -150,21 +150,23 @@ TEST_F(EngineIntegrityTest, ReloadsDamagedRowScales) {
   EXPECT_EQ(GetDamageCount(0, DamageKind::kModelParameters), 1);
 }
 
-TEST_F(EngineIntegrityTest, DamageBeforeSealingDoesNotReachOtherOwners) {
+TEST_F(EngineIntegrityTest, DamageDuringSealingDoesNotReachOtherOwners) {
   StartStation();
   StartJob(0, "job", MakePrompt(1, 120), 20);
   WaitForTokens("job", 8);  // The pass in progress completes the second block.
   scheduler_.RunFor(std::chrono::milliseconds(15));
   ASSERT_EQ(answers_["job"].size(), 8);
-  // Attention has already read the first layer.
-  DamageRange(ListMemory(0, testing::EngineMemory::kOpenBlocks).front().first(1024));
+  // The first layer is attended and sealed by now, so the next pass finds the damage.
+  const OpenBlock& block =
+      engines_[0]->engine.GetSessions().GetAdmittedSessions()[0]->sequence->GetOpenBlock();
+  DamageRange(ViewBytes(std::span(block.GetSealedLayerView(0).values, 1024)));
   ExpectReferenceAnswers();
   std::vector<TokenId> prompt = jobs_["job"].tokens;
   prompt.insert(prompt.end(), answers_["job"].begin(), answers_["job"].end());
   StartJob(1, "follow-up", prompt, 20);
   ExpectNoWrongAnswerOrAccusation();
   EXPECT_GE(cached_counts_["follow-up"], 2 * model::kBlockPositions);
-  EXPECT_EQ(GetDamageCount(0, DamageKind::kOpenBlock), 1);
+  EXPECT_EQ(GetDamageCount(0, DamageKind::kResidentBlock), 1);
   EXPECT_EQ(engines_[1]->status.damage_counts, DamageCounts{});
 }
 

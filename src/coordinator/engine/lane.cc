@@ -30,12 +30,11 @@ void Lane::Reset(proto::RoundRequest flags, std::shared_ptr<const MergePlan> mer
   open_round_count_ = 0;
 }
 
-void Lane::AddGroup(RowGroup& group, const LaneChunk& chunk, const uint32_t* ready_layer_count,
-                    bool ends_chunk) {
+void Lane::AddGroup(RowGroup& group, const LaneChunk& chunk, const uint32_t* ready_layer_count) {
   groups_.push_back(&group);
   proto::RoundRequest request = request_;
   request.clear_merged_lane();  // Its cache rounds are its own.
-  group.Start(chunk, ready_layer_count, ends_chunk, request);
+  group.Start(chunk, ready_layer_count, request);
 }
 
 void Lane::StartReadyWork() {

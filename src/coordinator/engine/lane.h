@@ -26,8 +26,7 @@ class Lane {
   // have a merged_lane.
   void Reset(proto::RoundRequest flags, std::shared_ptr<const MergePlan> merge);
   // Starts `group`, which must outlive the pass. Add all groups before the loop's task ends.
-  void AddGroup(RowGroup& group, const LaneChunk& chunk, const uint32_t* ready_layer_count,
-                bool ends_chunk);
+  void AddGroup(RowGroup& group, const LaneChunk& chunk, const uint32_t* ready_layer_count);
   // Starts the rounds and the attention that the groups are ready for. Runs no callback.
   void StartReadyWork();
   // Ends its rounds and tasks without a callback.

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxActiveFetchCount = 8;
 // Attention that reads fewer bytes for all its rows together is a small task.
 constexpr size_t kMinWorkerBytes = 512 << 10;
+// What attention reads in about 0.3 ms, counting each row's reads.
+constexpr size_t kMaxTaskBytes = 4 << 20;
 
 }  // namespace
 
@@ -26,24 +28,25 @@ LayerAttention::LayerAttention(TaskRunner& tasks, RoundRunner& runner, BlockCach
 void LayerAttention::StartLayer(const LaneChunk& chunk, const proto::RoundRequest& request) {
   chunk_ = chunk;
   request_ = &request;
-  CachedSequence& sequence = *chunk.session->sequence;
-  sequence.GetLayerViews(pass_.GetLayer(), views_);
-  remote_blocks_.clear();
-  for (const BlockPin& block : sequence.GetBlocks()) {
-    viewed_bytes_.push_back(block->metadata);
-    if (block->values == nullptr) {
-      remote_blocks_.push_back(&*block);
-    } else {
-      viewed_bytes_.push_back(block->values);
-    }
+  layer_ = pass_.GetLayer();
+  has_attended_ = false;
+  context_ = chunk.session->sequence->GetLayerViews(layer_, chunk.first_position, views_);
+  const std::span<const RemoteBlock> remote_blocks = context_->remote_blocks;
+  if (remote_blocks.empty()) return AttendLocally();
+  // A retired block may have no sketch, and the devices have released its shares.
+  if (std::ranges::any_of(remote_blocks,
+                          [](const auto& remote) { return remote.block->is_retired; })) {
+    return tasks_.SubmitTask({.lane = request.lane(),
+                              .is_small = true,
+                              .work = [](size_t /*thread_index*/) {},
+                              .on_done = [this] { callbacks_.on_failed(*chunk_.session); }});
   }
-  if (remote_blocks_.empty()) return AttendLocally();
   if (!IsFetchCheaper()) return StartScoresRound();
 
   const size_t layer_size = cache_.GetLayout().GetLayerValueSize();
-  fetched_values_.resize(remote_blocks_.size() * layer_size);
-  for (size_t i = 0; i < remote_blocks_.size(); ++i) {
-    views_[remote_blocks_[i]->index].values =
+  fetched_values_.resize(remote_blocks.size() * layer_size);
+  for (size_t i = 0; i < remote_blocks.size(); ++i) {
+    views_[remote_blocks[i].block->index].values =
         reinterpret_cast<int8_t*>(&fetched_values_[i * layer_size]);
   }
   requested_block_count_ = 0;
@@ -52,7 +55,7 @@ void LayerAttention::StartLayer(const LaneChunk& chunk, const proto::RoundReques
 }
 
 void LayerAttention::ReleaseValues() {
-  viewed_bytes_.clear();
+  context_ = nullptr;
   fetched_values_ = Bytes();
   weights_ = nullptr;
 }
@@ -66,22 +69,26 @@ void LayerAttention::ListMemory(std::vector<ByteView>& ranges) const {
 // Compares the bytes per position. A fetched byte counts double, because it is also decoded and
 // then attended on the coordinator.
 bool LayerAttention::IsFetchCheaper() const {
+  const model::KvLayout& layout = cache_.GetSealedLayout(1);
   const size_t target_count = cache_.GetCodec().GetCode().GetDataShardCount() + 1;
+  const size_t weight_bytes = layout.IsNarrow() ? 1 : sizeof(uint16_t);
   const size_t round_bytes =
-      chunk_.row_count * config_.head_count * (target_count * sizeof(uint16_t) + 3);
-  const size_t fetch_bytes =
-      cache_.GetLayout().GetLayerValueSize() / model::kBlockPositions * 4 / 3;
-  return remote_blocks_.size() > protocol::kMaxBlockListNames || round_bytes > 2 * fetch_bytes;
+      chunk_.row_count * config_.head_count * (target_count * weight_bytes + 3);
+  const size_t fetch_bytes = layout.GetLayerValueSize() / model::kBlockPositions * 4 / 3;
+  const size_t block_count = context_->remote_blocks.size();
+  return round_bytes > 2 * fetch_bytes || block_count > protocol::kMaxBlockListNames ||
+         block_count * model::kBlockPositions * chunk_.row_count * config_.head_count >
+             coding::kMaxRoundWeightCount;
 }
 
 void LayerAttention::StartRound(coding::CacheOperation operation,
-                                std::span<CacheBlock* const> blocks, SharedBytes input,
+                                std::span<const RemoteBlock> blocks, SharedBytes input,
                                 std::function<void(RoundResult)> consume,
                                 std::function<void()> on_accepted) {
   StartCacheRound(runner_, cache_,
                   {.request = *request_,
                    .operation = operation,
-                   .layer = pass_.GetLayer(),
+                   .layer = layer_,
                    .row_count = input ? chunk_.row_count : 1,
                    .input = input,
                    .blocks = blocks,
@@ -96,16 +103,17 @@ void LayerAttention::StartRound(coding::CacheOperation operation,
 
 void LayerAttention::StartScoresRound() {
   StartRound(
-      coding::CacheOperation::kScores, remote_blocks_,
+      coding::CacheOperation::kScores, context_->remote_blocks,
       MakeSharedBytes(CopyBytes(ViewBytes(pass_.GetQueries(0)))),
       [this](RoundResult result) {
         if (!callbacks_.verify_activations()) return;
         const std::span<const int32_t> scores = RemovePadding(result, model::kBlockPositions);
-        Bytes weights(scores.size() * sizeof(uint16_t));
+        thread_local Buffer<uint16_t> weights;
+        weights.resize(scores.size());
         pass_.StoreKeysAndValues(0, views_);
-        pass_.Attend(0, views_, scores,
-                     {reinterpret_cast<uint16_t*>(weights.data()), scores.size()});
-        weights_ = MakeSharedBytes(std::move(weights));
+        pass_.Attend(0, views_, scores, weights);
+        weights_ =
+            MakeSharedBytes(cache_.GetCodec().GetLayout().EncodeWeights(weights, chunk_.row_count));
         callbacks_.save_checksum();
       },
       [this] { weights_ == nullptr ? EndLayer() : StartValuesRound(); });
@@ -113,27 +121,27 @@ void LayerAttention::StartScoresRound() {
 
 void LayerAttention::StartValuesRound() {
   StartRound(
-      coding::CacheOperation::kValues, remote_blocks_, weights_,
+      coding::CacheOperation::kValues, context_->remote_blocks, weights_,
       [this](RoundResult sums) {
         if (!callbacks_.verify_activations()) return;
         weights_ = nullptr;
         pass_.AddRemoteValueSums(0, RemovePadding(sums, config_.head_size));
-        callbacks_.finish_layer();
+        FinishLayer();
       },
       [this] { EndLayer(); });
 }
 
 void LayerAttention::StartFetches() {
-  for (;
-       active_fetch_count_ < kMaxActiveFetchCount && requested_block_count_ < remote_blocks_.size();
+  for (; active_fetch_count_ < kMaxActiveFetchCount &&
+         requested_block_count_ < context_->remote_blocks.size();
        ++active_fetch_count_) {
     const size_t first = requested_block_count_;
     const size_t count =
-        std::min(GetFetchBlockCount(cache_.GetLayout()), remote_blocks_.size() - first);
+        std::min(GetFetchBlockCount(cache_.GetLayout()), context_->remote_blocks.size() - first);
     requested_block_count_ += count;
     StartRound(
-        coding::CacheOperation::kFetch, std::span(remote_blocks_).subspan(first, count), nullptr,
-        [this, first, count](RoundResult result) { RestoreBlocks(first, count, result); },
+        coding::CacheOperation::kFetch, std::span(context_->remote_blocks).subspan(first, count),
+        nullptr, [this, first, count](RoundResult result) { RestoreBlocks(first, count, result); },
         [this] {
           --active_fetch_count_;
           StartFetches();
@@ -143,32 +151,63 @@ void LayerAttention::StartFetches() {
 }
 
 void LayerAttention::RestoreBlocks(size_t first_block, size_t block_count, RoundResult result) {
-  const size_t layer_size = cache_.GetLayout().GetLayerValueSize();
   for (size_t i = 0; i < block_count; ++i) {
-    cache_.GetCodec().RestoreLayer(
-        result.values, i,
-        std::span(fetched_values_).subspan((first_block + i) * layer_size, layer_size));
+    const uint32_t index = context_->remote_blocks[first_block + i].block->index;
+    cache_.GetCodec().RestoreLayer(result.values, i, index,
+                                   {reinterpret_cast<uint8_t*>(views_[index].values),
+                                    cache_.GetSealedLayout(index).GetLayerValueSize()});
   }
+}
+
+// Uses all threads if each gets enough work, and keeps each task short.
+size_t LayerAttention::CountLocalTasks(size_t byte_count) const {
+  const size_t count = std::max(std::min(tasks_.GetThreadCount(), byte_count / kMinWorkerBytes),
+                                DivideRoundingUp(byte_count, kMaxTaskBytes));
+  return std::clamp<size_t>(count, 1, config_.kv_head_count);
 }
 
 void LayerAttention::AttendLocally() {
   const size_t byte_count =
       views_.size() * cache_.GetLayout().GetLayerValueSize() * chunk_.row_count;
-  tasks_.SubmitTask({.lane = request_->lane(),
-                     .is_bulk = request_->is_bulk(),
-                     .is_small = byte_count < kMinWorkerBytes,
-                     .work =
-                         [this](size_t /*thread_index*/) {
-                           if (!callbacks_.verify_activations()) return;
-                           pass_.StoreKeysAndValues(0, views_);
-                           pass_.Attend(0, views_);
-                           callbacks_.finish_layer();
-                         },
-                     .on_done = [this] { EndLayer(); }});
+  task_count_ = CountLocalTasks(byte_count);
+  unfinished_task_count_ = unreported_task_count_ = task_count_;
+  are_activations_intact_.reset();
+  for (size_t index = 0; index < task_count_; ++index) {
+    tasks_.SubmitTask({.lane = request_->lane(),
+                       .is_bulk = request_->is_bulk(),
+                       .is_small = byte_count < kMinWorkerBytes,
+                       .work = [this, index](size_t /*thread_index*/) { AttendKvHeads(index); },
+                       .on_done =
+                           [this] {
+                             if (--unreported_task_count_ == 0) EndLayer();
+                           }});
+  }
+}
+
+void LayerAttention::AttendKvHeads(size_t task_index) {
+  {
+    const std::lock_guard lock(verification_mutex_);
+    if (!are_activations_intact_) are_activations_intact_ = callbacks_.verify_activations();
+    if (!*are_activations_intact_) return;
+  }
+  const size_t head_count = config_.kv_head_count;
+  for (size_t kv_head = task_index * head_count / task_count_;
+       kv_head < (task_index + 1) * head_count / task_count_; ++kv_head) {
+    pass_.AttendKvHead(0, kv_head, views_);
+  }
+  if (--unfinished_task_count_ == 0) FinishLayer();
+}
+
+void LayerAttention::FinishLayer() {
+  has_attended_ = true;
+  callbacks_.finish_layer();
 }
 
 void LayerAttention::EndLayer() {
   ReleaseValues();
+  if (has_attended_) {
+    chunk_.session->sequence->StartSealingLayer(layer_, chunk_.first_position + chunk_.row_count);
+  }
   callbacks_.on_done();
 }
 

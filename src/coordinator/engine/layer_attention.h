@@ -1,7 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
+#include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -14,15 +17,16 @@ namespace codedlm::coordinator {
 
 // Runs the attention stage of a pass that has one chunk. Resident blocks are attended locally. For
 // the others, a chunk of few rows runs a scores round and a values round, and a longer chunk
-// fetches the layer.
+// fetches the layer. Local attention is split into tasks by KV heads. The chunk that ends a
+// session's rows in the pass also starts the sealing of each layer.
 class LayerAttention {
  public:
   // None is called from inside StartLayer.
   struct Callbacks {
-    // Runs at the start of each task that uses the pass, on any thread. After it has returned
-    // false, the layer computes nothing more, and `on_done` follows.
+    // Runs before each step that uses the pass, on any thread. After it has returned false, the
+    // layer computes nothing more, and `on_done` follows.
     std::function<bool()> verify_activations;
-    // Runs at the end of such a task if it is not the last one.
+    // Runs at the end of such a step if it is not the last one.
     std::function<void()> save_checksum;
     // Runs in the layer's last task, on any thread, and `on_done` follows on the loop.
     std::function<void()> finish_layer;
@@ -43,14 +47,17 @@ class LayerAttention {
 
  private:
   bool IsFetchCheaper() const;
-  void StartRound(coding::CacheOperation operation, std::span<CacheBlock* const> blocks,
+  void StartRound(coding::CacheOperation operation, std::span<const RemoteBlock> blocks,
                   SharedBytes input, std::function<void(RoundResult)> consume,
                   std::function<void()> on_accepted);
   void StartScoresRound();
   void StartValuesRound();
   void StartFetches();
   void RestoreBlocks(size_t first_block, size_t block_count, RoundResult result);
+  size_t CountLocalTasks(size_t byte_count) const;
   void AttendLocally();
+  void AttendKvHeads(size_t task_index);
+  void FinishLayer();
   void EndLayer();
   // Returns the first `length` values of each vector, without the code's padding.
   std::span<const int32_t> RemovePadding(RoundResult result, size_t length);
@@ -64,14 +71,22 @@ class LayerAttention {
 
   LaneChunk chunk_;
   const proto::RoundRequest* request_ = nullptr;
+  uint32_t layer_ = 0;
+  bool has_attended_ = false;
   std::vector<model::KvLayerView> views_;
-  std::vector<CacheBlock*> remote_blocks_;
-  std::vector<SharedBytes> viewed_bytes_;  // Outlive an eviction or a repair during the layer.
+  std::shared_ptr<const SealedContext> context_;
   SharedBytes weights_;   // The softmax's, for the remote blocks. Null before the scores.
   Bytes fetched_values_;  // [remote block][layer values]
   size_t requested_block_count_ = 0;
   size_t active_fetch_count_ = 0;
   Buffer<int32_t> unpadded_values_;
+
+  // Of local attention.
+  size_t task_count_ = 0;
+  size_t unreported_task_count_ = 0;
+  std::atomic<size_t> unfinished_task_count_ = 0;
+  std::mutex verification_mutex_;
+  std::optional<bool> are_activations_intact_;  // The first task checks them.
 };
 
 }  // namespace codedlm::coordinator

@@ -67,7 +67,6 @@ void PassPipeline::StartPass(std::vector<SessionChunk> chunks, const PassOptions
 
 void PassPipeline::AddGroups(Lane& lane, const LaneChunk& chunk) {
   const SessionChunk& whole = FindChunk(*chunk.session);
-  const uint32_t pass_end = chunk.session->sequence->GetComputedCount() + whole.row_count;
   const uint32_t end = chunk.first_position + chunk.row_count;
   const uint32_t step = CanSplitChunk(*chunk.session) ? tuning_.group_row_count : chunk.row_count;
   for (uint32_t position = chunk.first_position; position < end; position += step) {
@@ -87,7 +86,7 @@ void PassPipeline::AddGroups(Lane& lane, const LaneChunk& chunk) {
     }
     const uint32_t row_count = std::min(step, end - position);
     lane.AddGroup(groups_[active_group_count_++], {chunk.session, position, row_count},
-                  ready_layer_count, position + row_count == pass_end);
+                  ready_layer_count);
   }
 }
 

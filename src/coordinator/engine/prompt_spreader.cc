@@ -46,6 +46,14 @@ bool IsContextWorthSending(const Session& session, uint32_t peer) {
          kMaxSentPositionsPerPendingRow * session.sequence->GetPendingCount();
 }
 
+// Returns whether the blocks that `peer` lacks have their sketches, and requests the missing ones.
+bool RequireContextSketches(BlockCache& cache, const Session& session, uint32_t peer) {
+  const std::span blocks = session.sequence->GetBlocks();
+  return std::ranges::count_if(
+             blocks.subspan(CountRemoteBlocks(session, peer)),
+             [&](const BlockPin& block) { return !cache.RequireSketch(*block); }) == 0;
+}
+
 }  // namespace
 
 PromptSpreader::PromptSpreader(const EventLoop& loop, BlockCache& cache, CoordinatorLinks& peers,
@@ -94,8 +102,9 @@ std::vector<RemoteSlice> PromptSpreader::PlanSlices(const Session& session,
   std::vector<SliceCapacity> capacities = {{max_own_row_count}};
   for (uint32_t peer = 0; peer < records_.size() && slices.size() <= kMaxRemoteSliceCount; ++peer) {
     if (IsCoordinatorAvailable(peer, session) && IsContextWorthSending(session, peer) &&
-        CountMissingRemoteBlocks(session, peer) * cache_.GetLayout().GetBlockValueSize() <=
-            kMaxMissingContextBytes) {
+        CountMissingRemoteBlocks(session, peer) * cache_.GetSealedLayout(1).GetBlockValueSize() <=
+            kMaxMissingContextBytes &&
+        RequireContextSketches(cache_, session, peer)) {
       slices.push_back({peer});
       capacities.push_back(
           {peers_.GetCoordinatorLoad(peer).offered_row_count(), records_[peer].speed});
@@ -227,11 +236,14 @@ void PromptSpreader::SendContext() {
   if (session == nullptr || session->is_stopped || session->sequence->FindCommonSlots()) return;
   size_t byte_count = 0;
   for (uint32_t peer = 0; peer < records_.size(); ++peer) {
-    if (!IsCoordinatorAvailable(peer, *session) || !IsContextWorthSending(*session, peer)) continue;
+    if (!IsCoordinatorAvailable(peer, *session) || !IsContextWorthSending(*session, peer) ||
+        !RequireContextSketches(cache_, *session, peer)) {
+      continue;
+    }
     while (byte_count < kContextBytesPerTick && CountMissingRemoteBlocks(*session, peer) > 0 &&
            peers_.CanSend(peer)) {
       SendNextBlock(peer, *session, true);
-      byte_count += cache_.GetLayout().GetBlockValueSize();
+      byte_count += cache_.GetSealedLayout(1).GetBlockValueSize();
     }
   }
 }

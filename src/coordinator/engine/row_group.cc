@@ -27,7 +27,7 @@ RowGroup::RowGroup(const LaneServices& services, std::function<void()> on_progre
                       },
                   .on_failed = std::move(on_failed)}) {}
 
-void RowGroup::Start(const LaneChunk& chunk, const uint32_t* ready_layer_count, bool ends_chunk,
+void RowGroup::Start(const LaneChunk& chunk, const uint32_t* ready_layer_count,
                      const proto::RoundRequest& request) {
   chunk_ = chunk;
   ready_layer_count_ = ready_layer_count;
@@ -41,9 +41,6 @@ void RowGroup::Start(const LaneChunk& chunk, const uint32_t* ready_layer_count, 
   has_preview_overflow_ = has_replaced_blocks_ = false;
   const std::span tokens = chunk.session->sequence->GetTokens();
   needs_token_ = chunk.first_position + chunk.row_count == tokens.size();
-  sealed_row_count_ = ends_chunk ? chunk.first_position + chunk.row_count -
-                                       chunk.session->sequence->GetComputedCount()
-                                 : 0;
   tokens_.assign(&tokens[chunk.first_position], &tokens[chunk.first_position] + chunk.row_count);
   const model::Chunk rows{
       .tokens = tokens_, .first_position = chunk.first_position, .needs_logits = needs_token_};
@@ -203,7 +200,6 @@ void RowGroup::PrepareStage() {
       encoded_input_ = coding::EncodeInputRows(input, input.size() / pass_.GetLinearRowCount());
   } else if (pass_.GetStage() == model::ForwardPass::Stage::kDone) {
     CachedSequence& sequence = *chunk_.session->sequence;
-    if (sealed_row_count_ > 0) sequence.SealChunk(sealed_row_count_);
     if (needs_token_)
       token_ = chunk_.session->sampler.SampleToken(pass_.GetLogits(0), sequence.GetTokens());
   }

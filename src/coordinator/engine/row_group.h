@@ -41,9 +41,9 @@ class RowGroup {
   RowGroup& operator=(const RowGroup&) = delete;
 
   // `ready_layer_count` counts the layers in which the session's preceding rows of this pass have
-  // attended, or is null if there are none. `ends_chunk` says that no rows follow in the pass.
+  // attended, or is null if there are none.
   // `request` gives the lane and the flags.
-  void Start(const LaneChunk& chunk, const uint32_t* ready_layer_count, bool ends_chunk,
+  void Start(const LaneChunk& chunk, const uint32_t* ready_layer_count,
              const proto::RoundRequest& request);
   // Releases what an abandoned pass holds. The lane's tasks must have been cancelled.
   void Abandon();
@@ -115,7 +115,6 @@ class RowGroup {
   const uint32_t* ready_layer_count_ = nullptr;
   proto::RoundRequest request_;
   bool needs_token_ = false;
-  uint32_t sealed_row_count_ = 0;  // The session's rows in this pass if these end them, or else 0.
   State state_ = State::kDone;
   uint32_t attended_layer_count_ = 0;
 

@@ -15,7 +15,7 @@ constexpr uint32_t kAwaitedTicks = ConvertToTicks(std::chrono::milliseconds(500)
 
 }  // namespace
 
-SessionTable::SessionTable(const EventLoop& loop, BlockCache& cache, const DevicePool& devices,
+SessionTable::SessionTable(EventLoop& loop, BlockCache& cache, const DevicePool& devices,
                            CoordinatorLinks& peers, const MemoryPlan& plan,
                            std::function<void()> on_runnable)
     : loop_(loop),
@@ -28,7 +28,7 @@ SessionTable::SessionTable(const EventLoop& loop, BlockCache& cache, const Devic
                 [this](const Digest& name, uint32_t index) {
                   return AwaitBlockForCoordinator(name, index);
                 }),
-      standby_sender_(cache, peers),
+      standby_sender_(loop, cache, peers, [this] { UpdateStandbys(); }),
       standby_store_(cache, peers, plan.session_capacity),
       tails_(cache, peers) {}
 
@@ -85,8 +85,9 @@ void SessionTable::UpdateStandbys() {
   // After an owner's failure, most answers get a new standby. Their state would take the link from
   // the first pass of that owner's answers.
   if (CountSlowTakeovers() > 1) return;
-  for (const auto& session : admitted_) {
-    standby_sender_.SendUpdates(session->job.request_id, *session->sequence);
+  for (size_t count = 0; count < admitted_.size() && !standby_sender_.IsPaused(); ++count) {
+    const Session& session = *admitted_[standby_turn_++ % admitted_.size()];
+    standby_sender_.SendUpdates(session.job.request_id, *session.sequence);
   }
 }
 

@@ -23,7 +23,7 @@ class SessionTable {
   using SessionList = std::vector<std::shared_ptr<Session>>;
 
   // `on_runnable` is called when a session has finished waiting for a peer.
-  SessionTable(const EventLoop& loop, BlockCache& cache, const DevicePool& devices,
+  SessionTable(EventLoop& loop, BlockCache& cache, const DevicePool& devices,
                CoordinatorLinks& peers, const MemoryPlan& plan, std::function<void()> on_runnable);
 
   void AddJob(InferenceJob job, const text::TextCodec& codec);
@@ -86,6 +86,7 @@ class SessionTable {
   std::deque<std::shared_ptr<Session>> waiting_;  // Started answers first, then by age.
   SessionList admitted_;                          // In the order of admission.
   uint64_t prefill_count_ = 0;
+  size_t standby_turn_ = 0;  // Selects the session whose standby is updated first.
 };
 
 }  // namespace codedlm::coordinator

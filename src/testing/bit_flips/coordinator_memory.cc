@@ -10,15 +10,15 @@ ByteView ViewObject(const T& object) {
 
 void AddBlockMemory(const coordinator::BlockCache& cache, const coordinator::CacheBlock& block,
                     EngineMemory kind, std::vector<ByteView>& ranges) {
-  const ByteView metadata = *block.metadata;
-  const ByteView sketch = cache.GetMetadataLayout().GetSketch(metadata);
-  const ByteView scales = metadata.subspan(sketch.size(), cache.GetLayout().GetBlockScaleSize());
+  const coordinator::BlockMetadataLayout& layout = cache.GetMetadataLayout(block.index);
+  const ByteView body = layout.GetBody(*block.metadata);
+  // Trimmed metadata has a checksum in its place.
+  const ByteView sketch = ByteView(*block.metadata).first(block.metadata->size() - body.size());
+  const ByteView scales = body.first(layout.GetKvLayout().GetBlockScaleSize());
   if (kind == EngineMemory::kResidentValues && block.values) ranges.emplace_back(*block.values);
   if (kind == EngineMemory::kSketches) ranges.push_back(sketch);
   if (kind == EngineMemory::kScales) ranges.push_back(scales);
-  if (kind == EngineMemory::kBlockChecksums) {
-    ranges.push_back(metadata.subspan(sketch.size() + scales.size()));
-  }
+  if (kind == EngineMemory::kBlockChecksums) ranges.push_back(body.subspan(scales.size()));
   if (kind == EngineMemory::kBlockNames) {
     ranges.insert(ranges.end(), {block.storage_name, block.name});
   }
@@ -26,13 +26,15 @@ void AddBlockMemory(const coordinator::BlockCache& cache, const coordinator::Cac
 
 void AddOpenBlockMemory(const coordinator::OpenBlock& block, std::vector<ByteView>& ranges) {
   ranges.insert(ranges.end(), {block.GetValues(), block.GetScales(), block.ViewChecksums()});
+  std::ranges::copy(block.ListNarrowMemory(), std::back_inserter(ranges));
 }
 
 void AddSessionMemory(const coordinator::Session& session, EngineMemory kind,
                       std::vector<ByteView>& ranges) {
   const coordinator::InferenceJob& job = session.job;
-  if (kind == EngineMemory::kOpenBlocks && session.sequence->GetOpenBlockCount() > 0) {
-    AddOpenBlockMemory(session.sequence->GetOpenBlock(), ranges);
+  if (kind == EngineMemory::kOpenBlocks) {
+    for (const coordinator::OpenBlock& block : session.sequence->GetOpenBlocks())
+      AddOpenBlockMemory(block, ranges);
   }
   if (kind == EngineMemory::kTokens) {
     ranges.insert(ranges.end(), {ViewBytes(session.sequence->GetTokens()), ViewBytes(job.tokens)});

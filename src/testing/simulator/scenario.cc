@@ -192,8 +192,10 @@ Scenario GenerateScenario(uint64_t seed) {
       .profile = static_cast<Profile>(seed % kProfileCount),
       .code = DrawCode(random),
       .weight_bits = random.DrawChoice({4U, 5U, 5U, 8U}),
+      .arithmetic_version = seed / kProfileCount % 3 == 0 ? 1U : 2U,
       .resident_block_count =
           random.DrawChoice<std::optional<uint32_t>>({0, 0, 1, 3, std::nullopt}),
+      .has_shared_cache_memory = seed / kProfileCount % 2 == 1,
       // 24 is the least that admits a request of the full context.
       .device_block_count = random.DrawChoice({24U, kAmpleBlockCount}),
       .max_jobs_per_owner = random.DrawChoice({1U, 32U, 32U}),
@@ -207,6 +209,7 @@ Scenario GenerateScenario(uint64_t seed) {
                  .max_pass_row_count = random.DrawChoice({16U, 50U, protocol::kMaxRoundInputRows})},
       .max_task_delay = random.DrawChoice<Duration>({0us, 100us, 500us}),
       .network = {.delay = {100us, random.DrawChoice<Duration>({1ms, 2ms, 3ms})}}};
+  if (seed / kProfileCount % 4 >= 2) scenario.tuning.lanes.max_merged_network_wait = 1h;
   if (scenario.profile == Profile::kRepairCollusion) scenario.resident_block_count = 0;
   if (scenario.profile != Profile::kDeviceFaults) {
     scenario.network.loss_fraction = random.DrawChoice({0.0, 0.0, 0.001});
@@ -235,12 +238,12 @@ std::string_view GetProfileName(Profile profile) {
 
 std::string DescribeScenario(const Scenario& scenario) {
   std::string text = fmt::format(
-      "seed {}: {}; n = {}, k = {}, f = {}; {}-bit weights; {} shared tokens\n"
+      "seed {}: {}; n = {}, k = {}, f = {}; {}-bit weights; arithmetic {}; {} shared tokens\n"
       "  resident blocks {}, device blocks {}, jobs per owner {}, lanes {}, group rows {}, "
       "pass rows {}, delay up to {} ms, loss {}\n",
       scenario.seed, GetProfileName(scenario.profile), scenario.code.GetDeviceCount(),
       scenario.code.GetDataShardCount(), scenario.code.GetMaxFaultyCount(), scenario.weight_bits,
-      scenario.shared_prefix.size(),
+      scenario.arithmetic_version, scenario.shared_prefix.size(),
       scenario.resident_block_count ? std::to_string(*scenario.resident_block_count) : "unlimited",
       scenario.device_block_count, scenario.max_jobs_per_owner,
       scenario.tuning.lanes.max_lane_count, scenario.tuning.lanes.group_row_count,

@@ -120,8 +120,11 @@ struct Scenario {
   Profile profile = Profile::kDeviceFaults;
   coding::Code code;
   uint32_t weight_bits = 4;
+  uint32_t arithmetic_version = 1;               // Version 2 has a narrow cache.
   std::optional<uint32_t> resident_block_count;  // Unlimited if empty.
-  uint32_t device_block_count = 0;               // What a device's memory holds.
+  // If set, metadata and open blocks compete with the resident blocks, so sketches are trimmed.
+  bool has_shared_cache_memory = false;
+  uint32_t device_block_count = 0;  // What a device's memory holds.
   uint32_t max_jobs_per_owner = 0;
   coordinator::EngineTuning tuning;
   Duration max_task_delay{};

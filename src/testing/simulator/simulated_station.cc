@@ -44,11 +44,24 @@ coordinator::MemoryLimits ChooseMemoryLimits(const Scenario& scenario,
                                    .device_bytes = 1'000'000'000};
   const coordinator::MemoryPlan sizes = *coordinator::MakeMemoryPlan(config, scenario.code, limits);
   limits.device_bytes = protocol::kDeviceOverheadBytes + sizes.shard_bytes +
-                        scenario.device_block_count * sizes.block_share_bytes;
+                        scenario.device_block_count * sizes.first_block.share_bytes;
   if (scenario.resident_block_count) {
-    limits.resident_cache_bytes = *scenario.resident_block_count * sizes.block_value_bytes;
+    limits.resident_cache_bytes = *scenario.resident_block_count * sizes.first_block.value_bytes;
   }
   return limits;
+}
+
+coordinator::MemoryPlan MakeScenarioMemoryPlan(const Scenario& scenario,
+                                               const model::ModelConfig& config,
+                                               const coding::Code& code,
+                                               const coordinator::MemoryLimits& limits) {
+  coordinator::MemoryPlan plan = *coordinator::MakeMemoryPlan(config, code, limits);
+  if (scenario.has_shared_cache_memory && limits.resident_cache_bytes > 0U) {
+    plan.cache_bytes =
+        plan.write_back_bytes + 2 * plan.session_bytes + 2 * plan.resident_limit_bytes;
+    plan.resident_limit_bytes = plan.cache_bytes;
+  }
+  return plan;
 }
 
 }  // namespace
@@ -107,7 +120,7 @@ const EngineSetup& SimulatedStation::GetEngineSetup(uint32_t data_shard_count) {
        .load_weight_keys = std::bind_front(coding::WeightKeys::Derive, code, model_, secret),
        .shared_prefixes = {scenario_.shared_prefix},
        .secret = secret,
-       .memory_plan = *coordinator::MakeMemoryPlan(model_.GetConfig(), code, memory_limits_),
+       .memory_plan = MakeScenarioMemoryPlan(scenario_, model_.GetConfig(), code, memory_limits_),
        .write_evidence = std::bind_front(&SimulatedStation::CheckEvidence, this),
        .tuning = scenario_.tuning}};
   for (uint32_t slot = 0; slot < code.GetDeviceCount(); ++slot) {

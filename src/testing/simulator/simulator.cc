@@ -24,9 +24,14 @@ constexpr Duration kCompletionTimeout = 60s;
 constexpr Duration kRefusalMargin = 30s;
 constexpr Duration kPollPeriod = 100ms;
 
-model::ModelConfig MakeModelConfig(uint32_t weight_bits) {
+model::ModelConfig MakeModelConfig(uint32_t weight_bits, uint32_t arithmetic_version) {
   model::ModelConfig config = model::kMicroModelConfig;
   config.vocabulary_size = 150;  // Enough for the LM head's shards to have two halves at k = 8.
+  if (arithmetic_version > 1) {
+    config.feed_forward_size = 100;  // Three blocks, of which the last is longer.
+    model::SetArithmeticVersion(arithmetic_version, config, 32);
+    config.has_narrow_cache = true;
+  }
   model::SetDefaultPrecision(weight_bits, config);
   return config;
 }
@@ -345,11 +350,15 @@ class Simulation {
 }  // namespace
 
 Simulator::Simulator() {
-  for (const uint32_t bits : {4U, 5U, 8U}) models_.try_emplace(bits, MakeModelConfig(bits));
+  for (const uint32_t bits : {4U, 5U, 8U}) {
+    for (const uint32_t version : {1U, 2U})
+      models_.try_emplace({bits, version}, MakeModelConfig(bits, version));
+  }
 }
 
 SimulationResult Simulator::RunScenario(const Scenario& scenario, bool logs_virtual_time) const {
-  Simulation simulation(scenario, models_.at(scenario.weight_bits).GetModel());
+  Simulation simulation(scenario,
+                        models_.at({scenario.weight_bits, scenario.arithmetic_version}).GetModel());
   if (logs_virtual_time) simulation.LogVirtualTime();
   SimulationResult result = simulation.Run();
   if (logs_virtual_time) spdlog::set_pattern("%+");

@@ -37,7 +37,8 @@ class Simulator {
   SeedRangeResult RunSeeds(const std::vector<uint64_t>& seeds, size_t thread_count) const;
 
  private:
-  std::map<uint32_t, model::GeneratedModel> models_;  // By weight bits.
+  // By weight bits and arithmetic version.
+  std::map<std::pair<uint32_t, uint32_t>, model::GeneratedModel> models_;
 };
 
 }  // namespace codedlm::testing
