@@ -30,7 +30,8 @@ coordinator::ModelChanger::Options MakeChangerOptions(const station::Coordinator
         std::bind_front(&coordinator::MemoryPlan::CheckSessionFits, plan), model_config,
         FindCodeLimits(model_config, CreateConfiguredCode(config), GetMemoryLimits(config))});
     const coordinator::BlockNamer namer(options->shared_prefixes);
-    auto start_engine = [&engine, fleet, options, model, namer]() -> Status {
+    auto start_engine = [&engine, fleet, options, model, namer](bool requests_staging) -> Status {
+      options->requests_staging = requests_staging;
       const uint64_t max_token_count = options->memory_plan.GetMaxSessionTokenCount();
       CODEDLM_RETURN_IF_ERROR(engine.StartEngine(std::move(*options)));
       if (fleet != nullptr) fleet->SetModel(model->digest, model->codec, max_token_count, namer);

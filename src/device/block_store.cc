@@ -9,6 +9,14 @@ void BlockStore::SetBudget(uint64_t budget_bytes) {
   EvictToBudget();
 }
 
+bool BlockStore::SetReservedBytes(uint64_t reserved_bytes) {
+  if (reserved_bytes > 0 && used_bytes_ - evictable_bytes_ + reserved_bytes > budget_bytes_)
+    return false;
+  reserved_bytes_ = reserved_bytes;
+  EvictToBudget();
+  return true;
+}
+
 void BlockStore::SetSilentHolders(uint32_t holders) {
   const uint32_t changed_holders = std::exchange(silent_holders_, holders) ^ holders;
   if (changed_holders == 0) return;
@@ -52,7 +60,8 @@ bool BlockStore::StoreBlock(const Digest& name, SharedBytes share) {
   const uint64_t old_bytes = is_new ? 0 : GetChargedBytes(position->second.share);
   const uint64_t new_bytes = GetChargedBytes(share);
   const bool is_pinned = !is_new && position->second.eviction_queue == nullptr;
-  if (used_bytes_ - evictable_bytes_ - (is_pinned ? old_bytes : 0) + new_bytes > budget_bytes_) {
+  if (used_bytes_ - evictable_bytes_ - (is_pinned ? old_bytes : 0) + new_bytes + reserved_bytes_ >
+      budget_bytes_) {
     return false;
   }
 
@@ -105,7 +114,7 @@ void BlockStore::DequeueEntry(Entry& entry) {
 }
 
 void BlockStore::EvictToBudget() {
-  while (used_bytes_ > budget_bytes_ && evictable_bytes_ > 0) {
+  while (used_bytes_ + reserved_bytes_ > budget_bytes_ && evictable_bytes_ > 0) {
     const auto position =
         entries_.find((released_queue_.empty() ? unpinned_queue_ : released_queue_).front());
     Entry& entry = position->second;

@@ -24,6 +24,8 @@ class BlockStore {
   void SetEvictionHandler(EvictionHandler handler) { on_evicted_ = std::move(handler); }
   // Evicts blocks without a pin until the rest fits, or none is left.
   void SetBudget(uint64_t budget_bytes);
+  // Keeps this much of the budget free. Fails, and changes nothing, if pinned blocks occupy it.
+  bool SetReservedBytes(uint64_t reserved_bytes);
   // `holders` has one bit for each holder whose pins do not count until the next call.
   void SetSilentHolders(uint32_t holders);
 
@@ -71,6 +73,7 @@ class BlockStore {
   EvictionHandler on_evicted_;
   uint32_t silent_holders_ = 0;
   uint64_t budget_bytes_ = 0;
+  uint64_t reserved_bytes_ = 0;
   uint64_t used_bytes_ = 0;
   uint64_t evictable_bytes_ = 0;  // Of the blocks in both queues.
 };

@@ -39,21 +39,18 @@ void Device::OnFrame(uint32_t coordinator_id, Frame frame) {
     transport_.CloseConnection(coordinator_id);
   } else if (message.has_round()) {
     rounds_.HandleRequest(coordinator_id, message.round(), frame.payload,
-                          connections_[coordinator_id].is_served ? &service_.value() : nullptr);
+                          connections_[coordinator_id].is_served ? service_.get() : nullptr);
   } else if (message.has_ping()) {
-    connections_[coordinator_id].ping_sequence = message.ping().sequence();
-    if (message.ping().is_excluded() &&
-        !std::exchange(connections_[coordinator_id].is_excluded, true)) {
-      spdlog::error("coordinator {} has excluded this device; see `codedlm evidence list`",
-                    coordinator_id);
-    }
-    SendStatus(coordinator_id);
+    HandlePing(coordinator_id, message.ping());
   } else if (message.has_hello()) {
     HandleHello(coordinator_id, message.hello());
   } else if (message.has_witness_request()) {
     witness_.HandleRequest(coordinator_id, message.witness_request());
   } else if (connections_[coordinator_id].is_served) {
     HandleDataMessage(coordinator_id, message, std::move(frame.payload));
+  } else if (message.has_shard_fragment() && IsStaged(coordinator_id)) {
+    staged_service_->GetShards().GetDownloader().HandleFragment(
+        coordinator_id, message.shard_fragment(), *frame.payload);
   }
 }
 
@@ -65,6 +62,18 @@ void Device::OnDisconnected(uint32_t coordinator_id) {
   if (!service_) return;
   service_->GetBlocks().ReleaseAllBlocks(coordinator_id);
   UpdateDownloadSources();
+  if (staged_service_) FollowMajorityStation();
+}
+
+void Device::HandlePing(uint32_t coordinator_id, const proto::Ping& ping) {
+  connections_[coordinator_id].ping_sequence = ping.sequence();
+  SendStatus(coordinator_id);
+  if (!ping.is_excluded() || std::exchange(connections_[coordinator_id].is_excluded, true)) return;
+  spdlog::error("coordinator {} has excluded this device; see `codedlm evidence list`",
+                coordinator_id);
+  // The cause may be a flipped bit in a shard, which would fail every test for a probation.
+  if (service_ && !std::exchange(has_reloaded_shards_, true))
+    ReplaceService(CreateService(service_->GetSpec()));
 }
 
 void Device::HandleHello(uint32_t coordinator_id, const proto::StationHello& hello) {
@@ -84,11 +93,12 @@ void Device::HandleHello(uint32_t coordinator_id, const proto::StationHello& hel
                   coordinator_id, shard_bytes, options_.memory_bytes);
   } else {
     connection.spec = *spec;
-    if (!service_) StartService(*spec);
+    if (!service_) StartService(CreateService(*spec));
     connection.is_served = *spec == service_->GetSpec();
     if (!connection.is_served) {
       spdlog::warn("coordinator {} names another model or code than the one in use",
                    coordinator_id);
+      if (hello.requests_staging()) StartStaging(*spec, shard_bytes);
     }
     UpdateDownloadSources();
   }
@@ -169,26 +179,50 @@ uint32_t Device::FindSilentCoordinators() const {
   return coordinators;
 }
 
-void Device::StartService(const ServiceSpec& spec) {
+std::unique_ptr<ShareService> Device::CreateService(const ServiceSpec& spec) {
+  return std::make_unique<ShareService>(loop_, transport_, storage_, spec, options_, [this, spec] {
+    spdlog::info("all shards are loaded for k = {}", spec.code.GetDataShardCount());
+    for (uint32_t id = 0; id < connections_.size(); ++id) {
+      if (connections_[id].spec == spec) SendStatus(id);
+    }
+  });
+}
+
+void Device::StartStaging(const ServiceSpec& spec, uint64_t shard_bytes) {
+  if (staged_service_ || !service_->GetBlocks().SetReservedBytes(shard_bytes)) return;
+  spdlog::info("staging the shards for k = {}", spec.code.GetDataShardCount());
+  staged_service_ = CreateService(spec);
+}
+
+bool Device::IsStaged(uint32_t coordinator_id) const {
+  return staged_service_ && connections_[coordinator_id].spec == staged_service_->GetSpec();
+}
+
+void Device::StartService(std::unique_ptr<ShareService> service) {
+  const ServiceSpec& spec = service->GetSpec();
   spdlog::info("serving slot {} of model {} with n = {}, k = {}", options_.slot,
                FormatHex(spec.model_digest), spec.code.GetDeviceCount(),
                spec.code.GetDataShardCount());
   service_confirmation_time_ = loop_.GetTime();
-  service_.emplace(loop_, transport_, storage_, spec, options_, [this] {
-    spdlog::info("all shards are loaded: {} bytes", service_->GetShards().GetLoadedBytes());
-    for (uint32_t id = 0; id < connections_.size(); ++id) {
-      if (connections_[id].is_served) SendStatus(id);
-    }
-  });
+  service_ = std::move(service);
+  staged_service_.reset();
   service_->GetBlocks().SetEvictionHandler(std::bind_front(&Device::ReportEviction, this));
 }
 
 void Device::UpdateDownloadSources() {
   uint32_t sources = 0;
+  uint32_t staged_sources = 0;
   for (uint32_t id = 0; id < connections_.size(); ++id) {
     if (connections_[id].is_served) sources |= 1U << id;
+    if (IsStaged(id)) staged_sources |= 1U << id;
   }
   service_->GetShards().GetDownloader().SetSources(sources);
+  if (staged_sources != 0) {
+    staged_service_->GetShards().GetDownloader().SetSources(staged_sources);
+  } else if (staged_service_) {
+    staged_service_.reset();
+    service_->GetBlocks().SetReservedBytes(0);
+  }
 }
 
 void Device::FollowMajorityStation() {
@@ -204,9 +238,14 @@ void Device::FollowMajorityStation() {
     }
   }
   if (majority == &service_->GetSpec()) service_confirmation_time_ = loop_.GetTime();
-  if (loop_.GetTime() - service_confirmation_time_ < kStationChangeDelay) return;
+  const bool is_staged = staged_service_ && *majority == staged_service_->GetSpec();
+  if (!is_staged && loop_.GetTime() - service_confirmation_time_ < kStationChangeDelay) return;
 
-  StartService(*majority);
+  ReplaceService(is_staged ? std::move(staged_service_) : CreateService(*majority));
+}
+
+void Device::ReplaceService(std::unique_ptr<ShareService> service) {
+  StartService(std::move(service));
   // Reconnecting resets what each coordinator believes about shards, holders and queued rounds.
   for (uint32_t id = 0; id < connections_.size(); ++id) {
     connections_[id].is_served = false;
@@ -224,6 +263,8 @@ void Device::SendStatus(uint32_t coordinator_id) {
     status.set_has_all_shards(service_->GetShards().HasAllShards());
     status.set_loaded_shard_count(service_->GetShards().GetLoadedCount());
     status.set_cache_bytes(service_->GetBlocks().GetUsedBytes());
+  } else if (IsStaged(coordinator_id)) {
+    status.set_loaded_shard_count(staged_service_->GetShards().GetLoadedCount());
   }
   if (read_board_) *status.mutable_board() = protocol::EncodeBoardReadings(read_board_());
   transport_.SendFrame(coordinator_id, protocol::MakeFrame(message));

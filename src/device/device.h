@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,7 +20,7 @@ namespace codedlm::device {
 
 // The device's side of protocol/device.proto. It serves one model and code at a time: that of the
 // first hello, and later whichever most connected coordinators name. Coordinators that name
-// another get "not ready" and cannot change what it holds.
+// another get "not ready" and cannot change what it serves, but can have it stage their shards.
 //
 // Runs on `loop`. `transport` is indexed by coordinator id. `storage` must outlive the loop's
 // background work.
@@ -47,6 +48,7 @@ class Device final : private TransportHandler {
   void OnFrame(uint32_t coordinator_id, Frame frame) override;
   void OnDisconnected(uint32_t coordinator_id) override;
 
+  void HandlePing(uint32_t coordinator_id, const proto::Ping& ping);
   void HandleHello(uint32_t coordinator_id, const proto::StationHello& hello);
   // Handles the messages that only a served coordinator may send.
   void HandleDataMessage(uint32_t coordinator_id, const proto::CoordinatorMessage& message,
@@ -58,7 +60,11 @@ class Device final : private TransportHandler {
   // Returns a mask with one bit for each coordinator that the others no longer count as an owner.
   uint32_t FindSilentCoordinators() const;
 
-  void StartService(const ServiceSpec& spec);
+  std::unique_ptr<ShareService> CreateService(const ServiceSpec& spec);
+  void StartService(std::unique_ptr<ShareService> service);
+  void ReplaceService(std::unique_ptr<ShareService> service);
+  void StartStaging(const ServiceSpec& spec, uint64_t shard_bytes);
+  bool IsStaged(uint32_t coordinator_id) const;
   void UpdateDownloadSources();
   void FollowMajorityStation();
 
@@ -73,7 +79,9 @@ class Device final : private TransportHandler {
   const BoardReader read_board_;
   std::vector<Connection> connections_;  // By coordinator id.
   LivenessDetector liveness_;
-  std::optional<ShareService> service_;
+  std::unique_ptr<ShareService> service_;
+  std::unique_ptr<ShareService> staged_service_;  // Only downloads shards.
+  bool has_reloaded_shards_ = false;
   TimePoint service_confirmation_time_;  // When no other spec last had more coordinators.
   RoundServer rounds_;
   Witness witness_;

@@ -108,6 +108,60 @@ TEST_F(ShardStoreTest, ReprovisionsForAnotherCode) {
   ExpectCorrectShares(model_, other_code);
 }
 
+TEST_F(ShardStoreTest, StagesTheNextCodeWhileItServesThePresentOne) {
+  StartCoordinators(2);
+  ASSERT_TRUE(WaitForShards());
+  const coding::Code next_code = *coding::Code::Create(14, 5, 2);
+  StartCoordinator(2, model_, next_code);
+  coordinators_[2]->RequestStaging();
+  scheduler_.RunFor(1min);
+  EXPECT_EQ(GetRecord(2).status.loaded_shard_count(), model_.GetConfig().GetMatrixCount());
+  EXPECT_FALSE(GetRecord(2).status.has_all_shards());
+  ExpectCorrectShares(model_, code_);
+
+  GetRecord(2).shard_requests.clear();
+  device_.GetStorage().shard_files.clear();
+  for (const uint32_t id : {0, 1}) coordinators_[id].reset();
+  ASSERT_TRUE(WaitForShards(2, 1s));
+  EXPECT_THAT(GetRecord(2).shard_requests, IsEmpty());
+  ExpectCorrectShares(model_, next_code, 2);
+}
+
+TEST_F(ShardStoreTest, ExcludedDeviceLoadsItsShardsAgainOnce) {
+  StartCoordinators(1);
+  proto::CoordinatorMessage message;
+  message.mutable_ping()->set_is_excluded(true);
+  for (const size_t expected_count : {1, 0}) {
+    ASSERT_TRUE(WaitForShards());
+    GetRecord().shard_requests.clear();
+    device_.GetStorage().shard_files.erase(3);
+    coordinators_[0]->SendMessage(kSlot, message);
+    scheduler_.RunFor(5s);
+    EXPECT_EQ(GetRecord().shard_requests.size(), expected_count);
+  }
+}
+
+class OneCodeMemoryTest : public ShardStoreTest {
+ protected:
+  OneCodeMemoryTest()
+      : ShardStoreTest(
+            model::kMicroModelConfig,
+            coding::EstimateWeightShardBytes(MakeNextCode(), model::kMicroModelConfig, kSlot)) {}
+
+  static coding::Code MakeNextCode() { return *coding::Code::Create(14, 1, 2); }
+};
+
+TEST_F(OneCodeMemoryTest, StagesNothingAndChangesItsCodeWithTheMajority) {
+  StartCoordinators(2);
+  ASSERT_TRUE(WaitForShards());
+  StartCoordinator(2, model_, MakeNextCode());
+  coordinators_[2]->RequestStaging();
+  scheduler_.RunFor(1min);
+  EXPECT_THAT(GetRecord(2).shard_requests, IsEmpty());
+  for (const uint32_t id : {0, 1}) coordinators_[id].reset();
+  ASSERT_TRUE(WaitForShards(2, 10s));
+}
+
 TEST_F(ShardStoreTest, CodeWithoutThisSlotIsNotServed) {
   StartCoordinator(0, model_, *coding::Code::Create(kSlot, 4, 1));
   EXPECT_FALSE(WaitForShards(0, 1min));

@@ -47,6 +47,8 @@ def test_station_reencodes_through_a_power_cut_and_returns_to_its_code(launch_st
         wait_for_code(station, 4)
         traffic.wait_for_tokens()
     assert traffic.history.excluded_devices == []
+    logs = [path.read_text() for path in station.directory.rglob("device-*.log")]
+    assert sum("staging the shards for k = 4" in log for log in logs) == 7
 
 
 def test_glitched_devices_serve_on_probation_until_a_second_wrong_share(launch_station):

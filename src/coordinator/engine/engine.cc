@@ -72,6 +72,7 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices,
   CODEDLM_CHECK(options_.tuning.max_pass_row_count <= protocol::kMaxRoundInputRows);
   while (answers_.size() < kMaxAnswerPassCount) answers_.emplace_back(lane_services_, *this);
   devices_.AddObserver(*this);
+  devices_.SetStagingRequested(options_.requests_staging);
   devices_.SetHelloEnabled(options_.is_model_confirmed());
   runner_.SetIdleLinkHandler(std::bind_front(&ShareWriter::SendBytes, &cache_.GetShareWriter()));
 }

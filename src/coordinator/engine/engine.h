@@ -49,6 +49,7 @@ struct EngineOptions {
   EvidenceWriter write_evidence;
   // Whether the devices may hold the shards of `model`. Polled on the engine's thread.
   std::function<bool()> is_model_confirmed = [] { return true; };
+  bool requests_staging = false;  // As in StationHello.
   EngineTuning tuning;
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
   SelfCheckOptions self_check;

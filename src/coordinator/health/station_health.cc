@@ -168,6 +168,15 @@ uint32_t GetWitnessQuorumSize(const coding::Code& code) {
   return code.GetDeviceCount() - code.GetDataShardCount() + 1;
 }
 
+// With a lower k, the station also answers with too few devices for the store's read quorum. After
+// a power cut, no voter may then be missing.
+bool CanWitnessesReplaceVoter(const StationStatus& status, const coding::Code& code) {
+  const uint32_t count = CountWitnesses(status);
+  return count >= GetWitnessQuorumSize(code) &&
+         (count >= code.GetQuorumSize(0) ||
+          GetDataShardCount(status, code) == code.GetDataShardCount());
+}
+
 // Returns why the station cannot acknowledge a new request; empty if it can. The known causes have
 // better messages, and apply before a write has failed.
 std::string FindRefusalReason(const StationStatus& status, const coding::Code& code) {
@@ -250,7 +259,7 @@ StationHealth AssessHealth(const StationStatus& status, const coding::Code& code
     health.coordinator_margin =
         std::min(health.coordinator_margin, std::max(health.device_margin, 0));
   }
-  if (AcceptsDevices(status) && CountWitnesses(status) < GetWitnessQuorumSize(code))
+  if (AcceptsDevices(status) && !CanWitnessesReplaceVoter(status, code))
     health.coordinator_margin = std::min(health.coordinator_margin, 0);
   bool is_paused = !status.pause_reason.empty();
   const std::string station_reason = is_paused ? status.pause_reason : FindLocalPauseReason(status);

@@ -63,6 +63,14 @@ TEST_F(StationHealthTest, MarginFollowsProbationAndALowerK) {
   EXPECT_EQ(GetHealth().device_margin, 3);
 }
 
+TEST_F(StationHealthTest, LowerKLeavesNoCoordinatorMarginWithoutTheStoresReadQuorum) {
+  status_.maintenance.code_changes = {{14, 8, 8, 5}};
+  SetDeviceStates(0, 4, DeviceState::kUnavailable);
+  EXPECT_EQ(GetHealth().coordinator_margin, 1);
+  SetDeviceStates(0, 5, DeviceState::kUnavailable);
+  EXPECT_EQ(GetHealth().coordinator_margin, 0);
+}
+
 TEST_F(StationHealthTest, OnlyTheFirstFExclusionsCostNoMargin) {
   SetDeviceStates(0, 2, DeviceState::kExcluded);
   ExpectHealth(HealthLevel::kDegraded, {"device_excluded:device-0", "device_excluded:device-1"});

@@ -54,6 +54,7 @@ bool CanAnswerWithModel(const Digest& digest, const StationStatus& status) {
 ModelChanger::ModelChanger(Options options, EventLoop& loop, TaskRunner& disk, Transport& peers,
                            RequestLog& log)
     : options_(std::move(options)),
+      loop_(loop),
       disk_(disk),
       log_(log),
       data_shard_count_(options_.data_shard_count),
@@ -164,8 +165,29 @@ Result<LoadedModel> ModelChanger::LoadModel(const ModelLocation& location) const
   return options_.load_model(location, data_shard_count_);
 }
 
-bool ModelChanger::HasOutdatedCode() const {
-  return engine_model_ && engine_data_shard_count_ != data_shard_count_;
+Result<LoadedModel> ModelChanger::LoadStoredModel(const Digest& digest) const {
+  const std::optional<ModelLocation> location = options_.library.FindModel(digest);
+  if (!location) return MakeError(StatusCode::kNotFound, "its file has been deleted");
+  return LoadModel(*location);
+}
+
+// A first load saves the weight keys for the new k, while the outdated engine still answers.
+void ModelChanger::FollowCode() {
+  const StationStatus status = log_.GetStationStatus();
+  const bool is_serving = IsServingOutdatedCode(status);
+  if (!switch_gate_) {
+    switch_gate_.emplace(loop_.GetTime());
+    is_deriving_keys_ = is_serving;
+    if (is_serving) {
+      RunDiskTask(
+          disk_, [this, digest = GetEngineDigest()] { return LoadStoredModel(digest).GetStatus(); },
+          guard_.WrapCallback([this](const Status&) { is_deriving_keys_ = false; }));
+    }
+  }
+  if (!switch_gate_->MaySwitch(status, loop_.GetTime()) || (is_serving && is_deriving_keys_))
+    return;
+  spdlog::info("switching to k = {}", data_shard_count_.load());
+  ReplaceEngine(GetEngineDigest());
 }
 
 void ModelChanger::RunTick() {
@@ -175,11 +197,13 @@ void ModelChanger::RunTick() {
   if (!record || is_replacing_engine_) return;
   if (ResolveDeferredError(*record)) return;
   data_shard_count_ = record->GetDataShardCount(options_.device_count, options_.data_shard_count);
-  if (HasOutdatedCode()) {
-    spdlog::info("switching to k = {}", data_shard_count_.load());
-    return ReplaceEngine(GetEngineDigest());
-  }
-  const Digest station_digest = FindStationDigest(*record);
+  if (engine_model_ && engine_data_shard_count_ != data_shard_count_) return FollowCode();
+  switch_gate_.reset();
+  FollowModel(*record);
+}
+
+void ModelChanger::FollowModel(const MaintenanceRecord& record) {
+  const Digest station_digest = FindStationDigest(record);
   const SharedModel prepared = preparer_.GetPreparedModel();
   UpdateModelConfirmation(station_digest);
   if (prepared && prepared->digest == station_digest) {
@@ -188,11 +212,11 @@ void ModelChanger::RunTick() {
                                             : !HasActiveRequest(GetEngineDigest())) {
       return SwitchModel(station_digest);
     }
-    if (record->model_digest == GetEngineDigest()) RecordInstalledModel(station_digest);
+    if (record.model_digest == GetEngineDigest()) RecordInstalledModel(station_digest);
   }
   preparer_.RequireModel(
-      NeedsStationModel(*record, station_digest) ? station_digest : record->next_model_digest,
-      *record, engine_model_, station_digest);
+      NeedsStationModel(record, station_digest) ? station_digest : record.next_model_digest, record,
+      engine_model_, station_digest);
   const proto::ModelProgress& progress = preparer_.GetProgress();
   const std::optional<Digest> preparer_digest = ReadDigest(progress.model_digest());
   if (preparer_digest == station_digest && progress.state() == proto::ModelProgress::FAILED) {
@@ -202,7 +226,7 @@ void ModelChanger::RunTick() {
     has_engine_file_ = progress.state() == proto::ModelProgress::READY;
   }
   exchange_.RunTick(known_models_, has_engine_file_ ? GetEngineDigest() : kNoModel);
-  AdvanceRecord(*record);
+  AdvanceRecord(record);
 }
 
 // A mirror that has lost the store may have missed a model change.
@@ -283,11 +307,7 @@ void ModelChanger::ReplaceEngine(Digest digest) {
   options_.stop_engine();
   options_.set_model_confirmed(false);  // The record can change while the model is loading.
   log_.SetGeneratorModel(kNoModel, {}, {});
-  auto load_model = [this, digest]() -> Result<LoadedModel> {
-    const std::optional<ModelLocation> location = options_.library.FindModel(digest);
-    if (!location) return MakeError(StatusCode::kNotFound, "its file has been deleted");
-    return LoadModel(*location);
-  };
+  const auto load_model = [this, digest] { return LoadStoredModel(digest); };
   RunDiskTask(disk_, load_model, guard_.WrapCallback([this](const Result<LoadedModel>& loaded) {
     is_replacing_engine_ = false;
     if (const Status status = StartEngine(loaded); !status.IsOk()) preparer_.RecordFailure(status);
@@ -296,7 +316,8 @@ void ModelChanger::ReplaceEngine(Digest digest) {
 
 Status ModelChanger::StartEngine(const Result<LoadedModel>& loaded) {
   CODEDLM_RETURN_IF_ERROR(loaded.GetStatus());
-  CODEDLM_RETURN_IF_ERROR(loaded->start_engine());
+  const MaintenanceRecord record = log_.GetMaintenanceRecord().value_or(MaintenanceRecord());
+  CODEDLM_RETURN_IF_ERROR(loaded->start_engine(record.is_reencoding));
   log_.SetGeneratorModel(loaded->model->digest, loaded->capacity, loaded->namer);
   has_engine_file_ = true;
   engine_data_shard_count_ = loaded->data_shard_count;

@@ -6,6 +6,7 @@
 
 #include "coordinator/control/log/request_log.h"
 #include "coordinator/models/model_exchange.h"
+#include "coordinator/remediation/code_switch_gate.h"
 
 namespace codedlm::coordinator {
 
@@ -16,7 +17,7 @@ namespace codedlm::coordinator {
 //    A failure on any coordinator prevents that until the next installation.
 // 3. A coordinator replaces its engine when no active request has the engine's model.
 //
-// It also replaces the engine, at once, if the record has another k.
+// It also replaces the engine if the record has another k, once a CodeSwitchGate permits that.
 //
 // Each step follows from the store and the disk alone, so it continues after any restart.
 class ModelChanger final : public ModelCatalog {
@@ -61,7 +62,9 @@ class ModelChanger final : public ModelCatalog {
   bool ResolveDeferredError(const MaintenanceRecord& record);
   void RunTick();
   Result<LoadedModel> LoadModel(const ModelLocation& location) const;
-  bool HasOutdatedCode() const;
+  Result<LoadedModel> LoadStoredModel(const Digest& digest) const;
+  void FollowCode();
+  void FollowModel(const MaintenanceRecord& record);
   Digest GetEngineDigest() const { return engine_model_ ? engine_model_->digest : kNoModel; }
   Digest FindStationDigest(const MaintenanceRecord& record) const;
   bool HasActiveRequest(const Digest& digest) const;
@@ -76,10 +79,13 @@ class ModelChanger final : public ModelCatalog {
   void DeleteUnusedModels();
 
   const Options options_;
+  EventLoop& loop_;
   TaskRunner& disk_;
   RequestLog& log_;
   std::atomic<uint32_t> data_shard_count_;  // The record's k, which the disk's worker reads.
   uint32_t engine_data_shard_count_ = 0;
+  std::optional<CodeSwitchGate> switch_gate_;  // While those two differ.
+  bool is_deriving_keys_ = false;
   ModelPreparer preparer_;
   TextBundleReplicator text_bundles_;
   ModelExchange exchange_;

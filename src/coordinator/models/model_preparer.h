@@ -18,7 +18,8 @@ struct LoadedModel {
   CacheCapacity capacity;
   BlockNamer namer;
   uint32_t data_shard_count = 0;
-  std::function<Status()> start_engine;  // Call it at most once, on the loop.
+  // Call it at most once, on the loop. The argument is as in StationHello.
+  std::function<Status(bool requests_staging)> start_engine;
 };
 
 // Blocks. Fails if the model does not suit this coordinator's configuration.

@@ -154,7 +154,7 @@ std::optional<uint32_t> ChooseProbationSlot(const RemediationView& view) {
 uint32_t ChooseDataShardCount(const RemediationView& view) {
   const auto count = static_cast<int32_t>(view.GetDataShardCount());
   const auto min_count = static_cast<int32_t>(view.limits.min_data_shard_count);
-  if (min_count == 0 || view.status.maintenance.is_switching_model) return count;
+  if (min_count == 0) return count;
   const Duration timeout = view.board_failure_timeout;
   const int32_t upper_count = FindBestCount(view, CountPresentDevices(view, timeout, timeout));
   // Without a code that fits, the devices keep their shards for the return of the others.

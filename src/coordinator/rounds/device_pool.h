@@ -50,6 +50,7 @@ class DevicePool final : private TransportHandler {
   void SetSlotRecords(const std::vector<SlotRecord>& records);
   // A hello can make a device replace its shards. Without one, the device is only a witness.
   void SetHelloEnabled(bool is_enabled);
+  void SetStagingRequested(bool value) { hello_.mutable_hello()->set_requests_staging(value); }
   // Pings every device, and stops using those that have not answered for 3 s.
   void HandleTick();
 

@@ -79,6 +79,7 @@ void ScriptedCoordinator::OnConnected(const PeerIdentity& peer) {
   hello.set_model_config(model::SerializeModelConfig(model_.GetConfig()));
   hello.set_device_count(code_.GetDeviceCount());
   hello.set_data_shard_count(code_.GetDataShardCount());
+  hello.set_requests_staging(requests_staging_);
   SendMessage(peer.index, message);
 }
 

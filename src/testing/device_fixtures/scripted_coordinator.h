@@ -50,6 +50,7 @@ class ScriptedCoordinator final : private TransportHandler {
   uint64_t SendRound(uint32_t slot, proto::RoundRequest request, ByteView input,
                      ReplyForm form = ReplyForm::kShare);
 
+  void RequestStaging() { requests_staging_ = true; }  // In later hellos.
   DeviceRecord& GetRecord(uint32_t slot) { return records_[slot]; }
   SimulatedLoop& GetLoop() { return loop_; }
   coordinator::ShardServer& GetShardServer() { return shard_server_; }
@@ -68,6 +69,7 @@ class ScriptedCoordinator final : private TransportHandler {
   std::map<uint32_t, DeviceRecord> records_;  // By slot.
   std::map<uint64_t, ReplyFormat> formats_;   // By round id.
   uint64_t next_round_id_ = 1;
+  bool requests_staging_ = false;
 };
 
 proto::RoundRequest MakeWeightRound(uint32_t matrix_index, uint32_t row_count);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "coordinator/control/log/gated_store.h"
+#include "coordinator/remediation/code_switch_gate.h"
 #include "coordinator/rounds/tick.h"
 #include "coordinator_node/generator_bridge.h"
 #include "testing/bit_flips/coordinator_memory.h"
@@ -55,7 +56,7 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
  private:
   // An engine with its connections.
   struct EngineInstance {
-    EngineInstance(Process& process, uint32_t data_shard_count)
+    EngineInstance(Process& process, uint32_t data_shard_count, bool requests_staging = false)
         : setup(process.environment_.get_engine_setup(data_shard_count)),
           loop(process.machine_.engine_loop_),
           is_confirmed(!process.environment_.can_reencode),
@@ -67,14 +68,15 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
               setup.head_shards, auditor),
           tasks(process.environment_.scheduler, loop, pool,
                 {{}, process.environment_.max_task_delay}),
-          engine(MakeOptions(process), loop, tap, cache_tap, tasks) {
+          engine(MakeOptions(process, requests_staging), loop, tap, cache_tap, tasks) {
       engine.SetListener(process);
     }
 
-    coordinator::EngineOptions MakeOptions(Process& process) const {
+    coordinator::EngineOptions MakeOptions(Process& process, bool requests_staging) const {
       coordinator::EngineOptions options = setup.options;
       options.coordinator_id = process.machine_.id_;
       options.is_model_confirmed = [this] { return is_confirmed; };
+      options.requests_staging = requests_staging;
       options.damage = process.damage_;
       options.self_check = {process.self_check_.MakeGate(loop),
                             process.self_check_.MakeGate(loop, /*is_urgent=*/true),
@@ -85,6 +87,7 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
     const EngineSetup& setup;
     SimulatedLoop& loop;
     bool is_confirmed;
+    std::optional<coordinator::CodeSwitchGate> switch_gate;
     std::unique_ptr<Transport> device_transport;
     std::unique_ptr<Transport> cache_transport;
     CacheDataTap cache_tap;
@@ -141,8 +144,11 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
         record->GetDataShardCount(code.GetDeviceCount(), code.GetDataShardCount());
     if (count == instance_->setup.options.code.GetDataShardCount()) {
       instance_->is_confirmed |= log_->CheckStoreAccess().IsOk();
-      return;
+      return instance_->switch_gate.reset();
     }
+    const TimePoint time = environment_.scheduler.GetTime();
+    if (!instance_->switch_gate) instance_->switch_gate.emplace(time);
+    if (!instance_->switch_gate->MaySwitch(log_->GetStationStatus(), time)) return;
     instance_.reset();
     machine_.engine_loop_.DropTasks();
     machine_.engine_status_ = {};
@@ -150,7 +156,9 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
     const Duration load_time = environment_.scheduler.DrawDuration({{}, std::chrono::seconds(2)});
     machine_.control_loop_.ScheduleTask(load_time, [this, count] {
       machine_.engine_loop_.DropTasks();
-      const coordinator::EngineOptions& options = instance_.emplace(*this, count).setup.options;
+      const coordinator::EngineOptions& options =
+          instance_.emplace(*this, count, log_->GetStationStatus().maintenance.is_reencoding)
+              .setup.options;
       instance_->engine.SetLagState(lag_);
       log_->SetGeneratorModel(options.model.GetDigest(),
                               coordinator::GetCacheCapacity(options.memory_plan),
