@@ -30,7 +30,7 @@ void SetDefaultPrecision(uint32_t weight_bits, ModelConfig& config) {
 void SetArithmeticVersion(uint32_t version, ModelConfig& config, uint32_t block_size) {
   config.arithmetic_version = version;
   config.feed_forward_block_size = version == 1 ? 0 : block_size;
-  config.has_narrow_cache = version >= 2 && kHasNarrowCacheByDefault;
+  config.has_narrow_cache = version >= 2;
 }
 
 }  // namespace codedlm::model

@@ -12,7 +12,6 @@ namespace codedlm::model {
 // The typical ratio of the largest magnitude in a rotated vector to its root mean square.
 inline constexpr double kPeakToDeviationRatio = 3.8;
 inline constexpr uint32_t kDefaultFeedForwardBlockSize = 1024;
-inline constexpr bool kHasNarrowCacheByDefault = false;
 
 // Returns the root mean square, in steps, of a weight row of a 5-bit model's matrix that has
 // `matrix_weight_bits`, from 5 to 8. At 5 bits, a parity shard of the default code still fits int8.
