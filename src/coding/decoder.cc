@@ -7,7 +7,9 @@
 #include "coding/decoding_matrix.h"
 #include "coding/packed_group.h"
 #include "coding/simd.h"
+#include "coding/tile_decoder.h"
 
+// What the TileDecoder declines is decoded in stripes.
 // A *stripe* is one packed group of every share, so all of its values stay in the L1 cache. A
 // stripe is decoded in 32-bit lanes first. The lanes wrap around, so the outcome stands only if its
 // encoding is shown to equal the basis's shares: by the MDS property no other integers have that
@@ -128,8 +130,12 @@ class Decoder::Implementation {
                         std::span<int32_t> result, size_t segment_stride) {
     const RoleMask basis = SelectLowestRoles(roles, segment_count_);
     const DecodingMatrix& matrix = GetDecodingMatrix(basis);
-    for (StartStripes(shape, shares, result.size(), segment_stride); stripe_count_ > 0;
-         AdvanceStripe(roles)) {
+    SetStride(shape, result.size(), segment_stride);
+    if (TileDecoder(code_, shape, shares, stride_)
+            .DecodeResult(basis, matrix, max_narrow_width_, result.data())) {
+      return basis | FindConsistentRoles(shape, shares, roles & ~basis, result, segment_stride);
+    }
+    for (StartStripes(shape, shares); stripe_count_ > 0; AdvanceStripe(roles)) {
       const bool is_in_place = BindResult(result.data());
       ReadWidths(basis);
       if (!DecodeStripe<int32_t>(matrix, basis) && !DecodeStripe<int64_t>(matrix, basis)) return 0;
@@ -144,8 +150,13 @@ class Decoder::Implementation {
 
   RoleMask FindConsistentRoles(const RoundShape& shape, const SharesByRole& shares, RoleMask roles,
                                std::span<const int32_t> result, size_t segment_stride) {
-    for (StartStripes(shape, shares, result.size(), segment_stride);
-         stripe_count_ > 0 && roles != 0; AdvanceStripe(roles)) {
+    if (roles == 0) return 0;
+    SetStride(shape, result.size(), segment_stride);
+    const std::optional<RoleMask> consistent_roles =
+        TileDecoder(code_, shape, shares, stride_)
+            .FindConsistentRoles(roles, max_narrow_width_, result.data());
+    if (consistent_roles) return *consistent_roles;
+    for (StartStripes(shape, shares); stripe_count_ > 0 && roles != 0; AdvanceStripe(roles)) {
       LoadSegments(result, roles);
       roles = CompareStripe(roles);
     }
@@ -156,8 +167,8 @@ class Decoder::Implementation {
                     size_t segment_stride) {
     Bytes share;
     share.reserve(ComputePackedSizeBound(shape.GetShareValueCount(), kMaxShareWidth));
-    for (StartStripes(shape, {}, result.size(), segment_stride); stripe_count_ > 0;
-         AdvanceStripe(0)) {
+    SetStride(shape, result.size(), segment_stride);
+    for (StartStripes(shape, {}); stripe_count_ > 0; AdvanceStripe(0)) {
       LoadSegments(result, MakeSlotMask(role));
       if (!code_.IsParityRole(role)) {
         AppendGroup({narrow_.GetRow(role), stripe_count_}, share);
@@ -182,11 +193,13 @@ class Decoder::Implementation {
     return matrix;
   }
 
-  void StartStripes(const RoundShape& shape, const SharesByRole& shares, size_t result_size,
-                    size_t segment_stride) {
+  void SetStride(const RoundShape& shape, size_t result_size, size_t segment_stride) {
     stride_ = segment_stride == 0 ? shape.segment_length : segment_stride;
     CODEDLM_CHECK(result_size + stride_ >=
                   shape.vector_count * segment_count_ * stride_ + shape.segment_length);
+  }
+
+  void StartStripes(const RoundShape& shape, const SharesByRole& shares) {
     shape_ = shape;
     for (uint32_t role = 0; role < code_.GetDeviceCount(); ++role) {
       groups_[role] = shares[role].packed.data();

@@ -57,6 +57,45 @@ TEST_P(DecoderTest, DecodesFromEverySubsetOfTheDefaultCode) {
   }
 }
 
+// Shares as values take the TileDecoder, and packed ones never do. A share's error is a multiple of
+// a power of two, which arithmetic modulo 2^32 could miss.
+TEST_P(DecoderTest, TreatsValuesLikePackedShares) {
+  SplitMix64 random(8);
+  size_t decoded_count = 0;
+  for (int trial = 0; trial < 6000; ++trial) {
+    const Code code = trial % 4 == 0 ? *Code::Create(5, 2, 1) : *Code::Create(14, 8, 2);
+    Decoder decoder(code);
+    const RoundShape shape = {static_cast<uint32_t>(1 + random.DrawBelow(2)),
+                              static_cast<uint32_t>(16 * (1 + random.DrawBelow(6)))};
+    EncodedRound round(random, code, shape, 1 + random.DrawBelow(32));
+    const std::vector<uint32_t> order = ShuffleSlots(random, code);
+    const RoleMask roles =
+        CollectSlots(std::span(order).first(code.GetDataShardCount() + trial % 3));
+    std::vector<std::vector<int32_t>> values;
+    SharesByRole shares;
+    for (uint32_t role = 0; role < code.GetDeviceCount(); ++role) {
+      // Truncation makes the shares of the widest results wrong.
+      const auto exact = EncodeNaively(code, shape, round.result, role);
+      std::vector<int32_t>& share = values.emplace_back(exact.begin(), exact.end());
+      if (random.DrawBelow(16) == 0)
+        share[random.DrawBelow(share.size())] ^= 1 << random.DrawBelow(32);
+      round.shares[role] = PackIntegers(std::span<const int32_t>(share));
+      shares[role].values = share.data();
+    }
+    std::vector<int32_t> expected(round.result.size());
+    std::vector<int32_t> actual(expected.size());
+    const RoleMask expected_roles =
+        decoder.DecodeResult(shape, round.ListShares(), roles, expected);
+    ASSERT_EQ(decoder.DecodeResult(shape, shares, roles, actual), expected_roles) << trial;
+    ASSERT_TRUE(expected_roles == 0 || actual == expected) << trial;
+    decoded_count += expected_roles != 0 ? 1 : 0;
+    ASSERT_EQ(decoder.FindConsistentRoles(shape, shares, roles, round.result),
+              decoder.FindConsistentRoles(shape, round.ListShares(), roles, round.result))
+        << trial;
+  }
+  EXPECT_GT(decoded_count, 2000);
+}
+
 TEST(DecoderCodeTest, DecodesFromRandomSubsetsOfEveryCode) {
   SplitMix64 random(2);
   for (uint32_t n = 1; n <= kMaxDeviceCount; ++n) {
