@@ -95,7 +95,7 @@ std::vector<int64_t> DrawGaussianValues(size_t count, double deviation) {
 
 TEST_P(RiceCodeTest, MatchesTheFormatAtEveryWidthAndLength) {
   for (int exponent = -3; exponent <= 60; ++exponent) {
-    for (const size_t count : {0, 1, 7, 16, 63, 64, 65, 200, 1024, 1025, 2100}) {
+    for (const size_t count : {0, 1, 7, 16, 32, 63, 64, 65, 96, 200, 1024, 1025, 2100}) {
       SCOPED_TRACE(fmt::format("{} values of deviation 2^{}", count, exponent));
       ExpectRiceRoundTrip(DrawGaussianValues(count, std::exp2(exponent)));
     }
@@ -152,6 +152,29 @@ TEST_P(RiceCodeTest, BoundsTheValuesOfArbitraryBytes) {
     EXPECT_LE(decoded->width, 32);
   }
   EXPECT_GT(valid_count, 100);
+}
+
+// Evidence relies on every machine reading the same values from any bytes.
+TEST_P(RiceCodeTest, ReadsArbitraryBytesAsTheScalarDecoderDoes) {
+  const auto decode_bytes = []<typename T>(ByteView bytes, std::vector<T> values) {
+    const Result<DecodedRiceCode> decoded = DecodeRiceCode(bytes, values);
+    if (!decoded.IsOk()) return std::tuple(size_t{0}, uint32_t{0}, std::vector<T>());
+    return std::tuple(decoded->byte_count, decoded->width, values);
+  };
+  for (size_t trial = 0; trial < 3000; ++trial) {
+    const size_t count = 8 * (1 + trial % 40);
+    std::vector<uint8_t> bytes = DrawValues<uint8_t>(count * (1 + trial % 11) / 2 + 2, 0, 255);
+    bytes[0] = trial % 2 == 0 ? trial % 9 : trial % 33;
+    std::fill_n(&bytes[bytes.size() / 2], std::min(trial % 37, bytes.size() / 2), 0);
+    const auto decode_both_types = [&] {
+      return std::pair(decode_bytes(bytes, std::vector<int8_t>(count)),
+                       decode_bytes(bytes, std::vector<int32_t>(count)));
+    };
+    kernels::SelectInstructionSet(kernels::InstructionSet::kScalar);
+    const auto expected = decode_both_types();
+    kernels::SelectInstructionSet(GetParam());
+    ASSERT_EQ(decode_both_types(), expected) << trial;
+  }
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "coding/rice_code.h"
+#include "coding/rice_decoder_avx2.h"
 #include "coding/rice_group.h"
 #include "coding/simd.h"
 
@@ -29,68 +30,64 @@ constexpr SetBitTable kSetBits = [] {
   return table;
 }();
 
-// Writes `base` plus the index of each 1 bit of 8 `bytes`, and up to 64 positions in all. Returns
-// the number of 1 bits.
-size_t ListSetBits(const uint8_t* bytes, uint8_t base, uint8_t* positions) {
-  size_t count = 0;
-  uint64_t bases = base * kEachByte;
+// Lists the positions, modulo 256, of the 1 bits in consecutive words.
+struct TableBitLister {
+  // Writes up to 64 positions for 8 `bytes`, and returns the end of those of the 1 bits.
+  uint8_t* ListSetBits(const uint8_t* bytes, uint8_t* positions) {
 #pragma GCC unroll 8
-  for (size_t i = 0; i < 8; ++i, bases += 8 * kEachByte) {
-    const uint8_t byte = bytes[i];
-    StoreUnaligned(kSetBits.indexes[byte] | bases, positions + count);
-    count += kSetBits.counts[byte];
+    for (size_t i = 0; i < 8; ++i) {
+      const size_t byte = bytes[i];
+      StoreUnaligned(kSetBits.indexes[byte] + bases, positions);
+      positions += kSetBits.counts[byte];
+      bases += 8 * kEachByte;
+      // Stops g++ from computing all 8 addresses and bases first, which spills them.
+      asm volatile("" : "+r"(positions), "+r"(bases));
+    }
+    // A base of 256 has carried into the next byte.
+    bases &= 0xc0 * kEachByte;
+    return positions;
   }
-  return count;
-}
+
+  uint64_t bases = 0;  // The position of the next bit, in each byte.
+};
 
 // Writes the positions, modulo 256, of the first `count` 1 bits of `input`, and up to 64 more.
 // Returns the number of bytes that hold those bits, or 0 if that exceeds the input or the
 // format's limit.
-template <auto list_set_bits>
+template <typename Lister>
 size_t FindSetBits(ByteView input, size_t count, uint8_t* positions) {
   const size_t max_size = std::min(input.size(), GetMaxQuotientBytes(count));
-  size_t found_count = 0;
-  for (size_t offset = 0; offset < max_size; offset += 8) {
-    const uint8_t* bytes = &input[offset];
+  const size_t whole_size = std::min(input.size() / 8 * 8, RoundUp(max_size, 8));
+  const uint8_t* const bytes = input.data();
+  uint8_t* const end = positions + count;
+  Lister lister;
+  size_t offset = 0;
+  for (; offset < whole_size && positions < end; offset += 8) {
+    positions = lister.ListSetBits(bytes + offset, positions);
+  }
+  if (positions < end && offset < max_size) {
+    const size_t size = input.size() - offset;
     uint64_t tail = 0;
-    if (const size_t size = input.size() - offset; size < 8) {
-      // GetMinReadSize makes `input` at least 8 bytes long.
-      tail = LoadUnaligned<uint64_t>(bytes + size - 8) >> 8 * (8 - size);
-      bytes = reinterpret_cast<const uint8_t*>(&tail);
+    if (offset > 0) {
+      tail = LoadUnaligned<uint64_t>(bytes + input.size() - 8) >> 8 * (8 - size);
+    } else {
+      for (size_t i = 0; i < size; ++i) tail |= uint64_t{bytes[i]} << 8 * i;
     }
-    found_count += list_set_bits(bytes, static_cast<uint8_t>(8 * offset), positions + found_count);
-    if (found_count >= count) {
-      const size_t size = offset + positions[count - 1] % 64 / 8 + 1;
-      return size <= max_size ? size : 0;
-    }
+    positions = lister.ListSetBits(reinterpret_cast<const uint8_t*>(&tail), positions);
+    offset += 8;
   }
-  return 0;
+  if (positions < end) return 0;
+  const size_t size = offset - 8 + end[-1] % 64 / 8 + 1;
+  return size <= max_size ? size : 0;
 }
 
-// The inverse of the encoder's JoinHalves.
-template <uint32_t kFieldBits, typename V>
-V SeparateHalves(V words, uint32_t bit_count) {
-  const uint64_t mask = MakeFieldMask<kFieldBits>(bit_count);
-  return (words & mask) | (words << (kFieldBits / 2 - bit_count) & mask << kFieldBits / 2);
-}
-
-// Writes whole blocks of remainders of `bit_count` bits, one per byte.
-template <size_t kBytes>
-void ReadRemainders(const uint8_t* __restrict input, size_t padded_count, uint32_t bit_count,
-                    uint8_t* __restrict remainders) {
-  using V = Vector<uint64_t, kBytes>;
-  for (size_t i = 0; i < padded_count; i += kBytes) {
-    V words;
-    for (size_t lane = 0; lane < kBytes / 8; ++lane, input += bit_count) {
-      words[lane] = LoadUnaligned<uint64_t>(input);
-    }
-    const V pairs = SeparateHalves<32>(SeparateHalves<64>(words, 4 * bit_count), 2 * bit_count);
-    StoreUnaligned(SeparateHalves<16>(pairs, bit_count), remainders + i);
-  }
+[[gnu::flatten, gnu::noinline]] size_t FindSetBitsWithTable(ByteView input, size_t count,
+                                                            uint8_t* positions) {
+  return FindSetBits<TableBitLister>(input, count, positions);
 }
 
 #if defined(__x86_64__)
-// Most CPUs with AVX-512 have instructions that do each of those two steps at once.
+// Most CPUs with AVX-512 have instructions that list the 1 bits, or spread the remainders, at once.
 #define CODEDLM_TARGET_VBMI gnu::target("avx512f,avx512bw,avx512vbmi,avx512vbmi2,popcnt,bmi2")
 
 bool HasByteShuffles() {
@@ -103,19 +100,23 @@ constexpr auto kByteIndexes = [] {
   return indexes;
 }();
 
-[[CODEDLM_TARGET_VBMI]] size_t ListSetBitsWithVbmi(const uint8_t* bytes, uint8_t base,
-                                                   uint8_t* positions) {
-  const auto bits = LoadUnaligned<uint64_t>(bytes);
-  const __m512i all =
-      _mm512_loadu_si512(kByteIndexes.data()) | _mm512_set1_epi8(static_cast<char>(base));
-  // Merging into `all` avoids a false dependency on the previous result.
-  _mm512_storeu_si512(positions, _mm512_mask_compress_epi8(all, bits, all));
-  return static_cast<size_t>(std::popcount(bits));
-}
+struct VbmiBitLister {
+  [[CODEDLM_TARGET_VBMI]] uint8_t* ListSetBits(const uint8_t* bytes, uint8_t* positions) {
+    const auto bits = LoadUnaligned<uint64_t>(bytes);
+    const __m512i all =
+        _mm512_loadu_si512(kByteIndexes.data()) | _mm512_set1_epi8(static_cast<char>(base));
+    // Merging into `all` avoids a false dependency on the previous result.
+    _mm512_storeu_si512(positions, _mm512_mask_compress_epi8(all, bits, all));
+    base += 64;
+    return positions + std::popcount(bits);
+  }
+
+  uint8_t base = 0;
+};
 
 [[CODEDLM_TARGET_VBMI, gnu::flatten]] size_t FindSetBitsWithVbmi(ByteView input, size_t count,
                                                                  uint8_t* positions) {
-  return FindSetBits<ListSetBitsWithVbmi>(input, count, positions);
+  return FindSetBits<VbmiBitLister>(input, count, positions);
 }
 
 [[CODEDLM_TARGET_VBMI]] void ReadRemaindersWithVbmi(const uint8_t* input, size_t padded_count,
@@ -137,19 +138,39 @@ constexpr auto kByteIndexes = [] {
 }
 #endif
 
-// Runs FindSetBits on `quotients` and returns its result, and runs ReadRemainders on `input`.
 template <size_t kBytes>
-size_t ReadBitStreams(const uint8_t* input, uint32_t bit_count, ByteView quotients, size_t count,
-                      uint8_t* remainders, uint8_t* positions) {
-  const size_t padded_count = RoundUp(count, kRiceBlockValueCount);
+size_t FindQuotientEnds(ByteView quotients, size_t count, uint8_t* positions) {
+#if defined(__x86_64__)
+  if (kBytes == 64 && HasByteShuffles()) return FindSetBitsWithVbmi(quotients, count, positions);
+#endif
+  return FindSetBitsWithTable(quotients, count, positions);
+}
+
+// The inverse of the encoder's JoinHalves.
+template <uint32_t kFieldBits, typename V>
+V SeparateHalves(V words, uint32_t bit_count) {
+  const uint64_t mask = MakeFieldMask<kFieldBits>(bit_count);
+  return (words & mask) | (words << (kFieldBits / 2 - bit_count) & mask << kFieldBits / 2);
+}
+
+// Writes whole blocks of remainders of `bit_count` bits, one per byte.
+template <size_t kBytes>
+void ReadRemainders(const uint8_t* __restrict input, size_t padded_count, uint32_t bit_count,
+                    uint8_t* __restrict remainders) {
 #if defined(__x86_64__)
   if (kBytes == 64 && HasByteShuffles()) {
-    ReadRemaindersWithVbmi(input, padded_count, bit_count, remainders);
-    return FindSetBitsWithVbmi(quotients, count, positions);
+    return ReadRemaindersWithVbmi(input, padded_count, bit_count, remainders);
   }
 #endif
-  ReadRemainders<kBytes>(input, padded_count, bit_count, remainders);
-  return FindSetBits<ListSetBits>(quotients, count, positions);
+  using V = Vector<uint64_t, kBytes>;
+  for (size_t i = 0; i < padded_count; i += kBytes) {
+    V words;
+    for (size_t lane = 0; lane < kBytes / 8; ++lane, input += bit_count) {
+      words[lane] = LoadUnaligned<uint64_t>(input);
+    }
+    const V pairs = SeparateHalves<32>(SeparateHalves<64>(words, 4 * bit_count), 2 * bit_count);
+    StoreUnaligned(SeparateHalves<16>(pairs, bit_count), remainders + i);
+  }
 }
 
 struct GroupParts {
@@ -179,36 +200,25 @@ uint8_t JoinValues(const GroupParts parts, size_t begin, size_t end, T* __restri
   return quotient_bits;
 }
 
-// Returns how many bytes DecodePaddedGroup reads, however short the quotients are.
-constexpr size_t GetMinReadSize(size_t count, uint32_t shift) {
-  return GetQuotientOffset(count, shift) + RoundUp(count, kRiceBlockValueCount) - count + 8;
-}
-
+// Reads whole blocks of planes and remainders, and 8 more bytes. Returns the OR of the quotients.
 template <size_t kBytes, typename T>
-DecodedRiceCode DecodePaddedGroup(ByteView bytes, uint32_t shift, size_t count, T* values) {
-  const uint8_t* group = bytes.data();
-  // The positions start at a cache line, after the position -1.
-  alignas(64) uint8_t position_buffer[64 + kRiceGroupValueCount + 2 * kRiceBlockValueCount];
-  uint8_t* positions = position_buffer + 64;
-  positions[-1] = UINT8_MAX;
-  const size_t quotient_offset = GetQuotientOffset(count, shift);
+uint8_t JoinPaddedValues(const uint8_t* planes, uint32_t shift, uint8_t* positions, size_t count,
+                         T* values) {
   alignas(64) uint8_t remainders[kRiceGroupValueCount];
-  const size_t quotient_size =
-      ReadBitStreams<kBytes>(group + 1 + shift / 8 * count, shift % 8,
-                             bytes.subspan(quotient_offset), count, remainders, positions);
-  if (quotient_size == 0) return {};
+  ReadRemainders<kBytes>(planes + shift / 8 * count, RoundUp(count, kRiceBlockValueCount),
+                         shift % 8, remainders);
   // The quotients of the padding are 0.
   const size_t whole_count = count - count % kRiceBlockValueCount;
   if (whole_count < count) {
-    const uint8_t last_position = positions[count - 1];
-    for (size_t i = 0; i < kRiceBlockValueCount; ++i) {
-      positions[count + i] = static_cast<uint8_t>(last_position + i + 1);
+    const uint8_t last_position = positions[count];
+    for (size_t i = 1; i <= kRiceBlockValueCount; ++i) {
+      positions[count + i] = static_cast<uint8_t>(last_position + i);
     }
   }
 
   // The compiler keeps a product in 16-bit lanes, but widens a variable shift to 32 bits.
   static constexpr std::array<uint16_t, 8> kFactors = {1, 2, 4, 8, 16, 32, 64, 128};
-  const GroupParts parts{group + 1, count, remainders, positions - 1, kFactors[shift % 8]};
+  const GroupParts parts{planes, count, remainders, positions, kFactors[shift % 8]};
   uint8_t quotient_bits = 0;
   DispatchPlaneCount<sizeof(T)>(shift / 8, [&](auto plane_count) {
     quotient_bits = JoinValues<plane_count>(parts, 0, whole_count, values);
@@ -219,7 +229,42 @@ DecodedRiceCode DecodePaddedGroup(ByteView bytes, uint32_t shift, size_t count, 
     // The explicit bound keeps g++ 12 on arm64 from warning about copies that exceed `block`.
     CopyShortRun(block, std::min(count - whole_count, std::size(block)), values + whole_count);
   });
-  return DecodedRiceCode{quotient_offset + quotient_size, shift + std::bit_width(quotient_bits)};
+  return quotient_bits;
+}
+
+constexpr size_t GetPaddedReadSize(size_t count, uint32_t shift) {
+  return GetQuotientOffset(count, shift) + RoundUp(count, kRiceBlockValueCount) - count + 8;
+}
+
+// `bytes` start with a group whose quotients end at `positions`, as in GroupParts. Returns the OR
+// of the quotients.
+template <size_t kBytes, typename T>
+uint8_t JoinGroup(ByteView bytes, uint32_t shift, uint8_t* positions, size_t count, T* values) {
+#if defined(__x86_64__)
+  if constexpr (kBytes == 32 && sizeof(T) == 1) {
+    if (count % avx2::kByteStep == 0 &&
+        bytes.size() >= GetQuotientOffset(count, shift) + avx2::kByteReadSlack) {
+      return avx2::JoinBytes(&bytes[1], shift, positions, count, values);
+    }
+  } else if constexpr (kBytes == 32 && sizeof(T) == 4) {
+    if (count % avx2::kWordStep == 0 &&
+        bytes.size() >= GetQuotientOffset(count, shift) + avx2::kWordReadSlack) {
+      uint8_t quotient_bits = 0;
+      DispatchPlaneCount<sizeof(T)>(shift / 8, [&](auto plane_count) {
+        quotient_bits =
+            avx2::JoinWords<plane_count>(&bytes[1], shift % 8, positions, count, values);
+      });
+      return quotient_bits;
+    }
+  }
+#endif
+  alignas(64)
+      uint8_t padded[GetPaddedReadSize(kRiceGroupValueCount, 8 * sizeof(T) - 1) + kRiceSlackBytes];
+  if (const size_t read_size = GetPaddedReadSize(count, shift); bytes.size() < read_size) {
+    std::fill(std::ranges::copy(bytes, padded).out, padded + read_size, 0);
+    bytes = {padded, read_size};
+  }
+  return JoinPaddedValues<kBytes>(&bytes[1], shift, positions, count, values);
 }
 
 // The byte count is 0 for invalid bytes. Copying a std::optional would stall on store forwarding,
@@ -233,13 +278,18 @@ DecodedRiceCode DecodeRiceGroup(ByteView bytes, size_t count, T* values) {
     return DecodedRiceCode{.byte_count = 1};
   }
   const uint32_t shift = bytes[0] - 1;
-  alignas(64) uint8_t padded[GetMinReadSize(kRiceGroupValueCount, kMaxWidth - 1) + kRiceSlackBytes];
-  if (const size_t read_size = GetMinReadSize(count, shift); bytes.size() < read_size) {
-    std::fill(std::ranges::copy(bytes, padded).out, padded + read_size, 0);
-    bytes = {padded, read_size};
-  }
-  // The padding has no 1 bit, so a group that decodes lies within `bytes`.
-  const auto decoded = DecodePaddedGroup<kBytes>(bytes, shift, count, values);
+  const size_t quotient_offset = GetQuotientOffset(count, shift);
+  if (bytes.size() <= quotient_offset) return {};
+  // The positions start at a cache line, after the position -1.
+  alignas(64) uint8_t position_buffer[64 + kRiceGroupValueCount + 2 * kRiceBlockValueCount];
+  uint8_t* const positions = position_buffer + 63;
+  positions[0] = UINT8_MAX;
+  const size_t quotient_size =
+      FindQuotientEnds<kBytes>(bytes.subspan(quotient_offset), count, positions + 1);
+  if (quotient_size == 0) return {};
+  const uint8_t quotient_bits = JoinGroup<kBytes>(bytes, shift, positions, count, values);
+  const DecodedRiceCode decoded = {quotient_offset + quotient_size,
+                                   shift + std::bit_width(quotient_bits)};
   return decoded.width <= kMaxWidth ? decoded : DecodedRiceCode{};
 }
 

@@ -5,6 +5,7 @@
 #include "coding/rice_code.h"
 #include "coding/rice_group.h"
 #include "coding/simd.h"
+#include "kernels/short_lanes.h"
 
 namespace codedlm::coding {
 namespace {
@@ -24,8 +25,20 @@ struct GroupStatistics {
   uint32_t shift = 0;
 };
 
+// Returns the sum of whole vectors of a group's bytes. No 16-bit lane gets more than 256 of them.
+template <size_t kBytes>
+uint32_t SumBytes(const uint8_t* bytes, size_t count) {
+  Vector<uint16_t, kBytes> sums = {};
+  for (size_t i = 0; i < count; i += kBytes) {
+    const auto pairs = LoadUnaligned<Vector<uint16_t, kBytes>>(bytes + i);
+    sums += (pairs & 0xff) + (pairs >> 8);
+  }
+  const auto words = std::bit_cast<Vector<uint32_t, kBytes>>(sums);
+  return kernels::SumLanes((words & 0xffff) + (words >> 16));
+}
+
 // Writes `count` folded values and zeros up to a whole block, and chooses their shift.
-template <typename T, typename Unsigned>
+template <size_t kBytes, typename T, typename Unsigned>
 GroupStatistics FoldGroup(const T* __restrict values, size_t count, Unsigned* __restrict folded) {
   using Sum = std::conditional_t<sizeof(T) == 8, uint64_t, uint32_t>;
   Unsigned bits = 0;
@@ -33,9 +46,10 @@ GroupStatistics FoldGroup(const T* __restrict values, size_t count, Unsigned* __
   for (size_t i = 0; i < count; ++i) {
     folded[i] = FoldSign(values[i]);
     bits |= folded[i];
-    sum += folded[i];
+    if constexpr (sizeof(T) > 1) sum += folded[i];
   }
   std::fill_n(folded + count, kRiceBlockValueCount, 0);
+  if constexpr (sizeof(T) == 1) sum = SumBytes<kBytes>(folded, count);
   const uint32_t width = std::bit_width(bits);
 
   // For a Gaussian, the shortest code has a mean of (folded + 1/2) / 2^shift from 1.05 to 2.1.
@@ -71,6 +85,15 @@ void SplitValues(const Unsigned* __restrict folded, size_t count, uint32_t remai
     const auto top = static_cast<uint16_t>(folded[i] >> (8 * kPlaneCount));
     remainders[i] = static_cast<uint8_t>(top);
     quotients[i] = static_cast<uint8_t>(static_cast<uint16_t>(top * factor) >> 8);
+  }
+}
+
+// Shifts whole vectors of bytes right.
+template <size_t kBytes>
+void ShiftBytes(const uint8_t* bytes, size_t count, uint32_t shift, uint8_t* output) {
+  const uint64_t mask = MakeFieldMask<8>(8 - shift);
+  for (size_t i = 0; i < count; i += kBytes) {
+    StoreUnaligned(LoadUnaligned<Vector<uint64_t, kBytes>>(bytes + i) >> shift & mask, output + i);
   }
 }
 
@@ -155,7 +178,7 @@ uint8_t* WriteQuotients(const uint8_t* quotients, size_t count, uint8_t* output)
 template <size_t kBytes, typename T>
 void AppendRiceGroup(const T* values, size_t count, Bytes& output) {
   alignas(64) std::make_unsigned_t<T> folded[kRiceGroupValueCount + kRiceBlockValueCount];
-  const GroupStatistics statistics = FoldGroup(values, count, folded);
+  const GroupStatistics statistics = FoldGroup<kBytes>(values, count, folded);
   if (statistics.width == 0) return output.push_back(0);
   const uint32_t shift = statistics.shift;
 
@@ -163,11 +186,17 @@ void AppendRiceGroup(const T* values, size_t count, Bytes& output) {
   output.resize(offset + ComputeRiceSizeBound(count, statistics.width));
   uint8_t* group = output.data() + offset;
   group[0] = static_cast<uint8_t>(shift + 1);
-  alignas(64) uint8_t remainders[kRiceGroupValueCount];
+  alignas(64) uint8_t remainder_buffer[kRiceGroupValueCount];
   alignas(64) uint8_t quotients[kRiceGroupValueCount];
-  DispatchPlaneCount<sizeof(T)>(shift / 8, [&](auto plane_count) {
-    SplitValues<plane_count>(folded, count, shift % 8, group + 1, remainders, quotients);
-  });
+  uint8_t* remainders = remainder_buffer;
+  if constexpr (sizeof(T) == 1) {
+    remainders = folded;
+    ShiftBytes<kBytes>(folded, count, shift, quotients);
+  } else {
+    DispatchPlaneCount<sizeof(T)>(shift / 8, [&](auto plane_count) {
+      SplitValues<plane_count>(folded, count, shift % 8, group + 1, remainders, quotients);
+    });
+  }
   if (shift % 8 != 0) {
     WriteRemainders<kBytes>(remainders, count, shift % 8, group + 1 + shift / 8 * count);
   }

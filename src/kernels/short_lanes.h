@@ -15,7 +15,7 @@
 #endif
 
 // Operations on 16-bit lanes that the compiler's vector types lack, for loops that
-// RunWithVectorWidth runs. Internal to this module.
+// RunWithVectorWidth runs.
 
 namespace codedlm::kernels {
 
