@@ -5,6 +5,7 @@
 
 #include "coding/rice_code.h"
 #include "coding/rice_decoder_avx2.h"
+#include "coding/rice_decoder_neon.h"
 #include "coding/rice_group.h"
 #include "coding/simd.h"
 
@@ -240,24 +241,22 @@ constexpr size_t GetPaddedReadSize(size_t count, uint32_t shift) {
 // of the quotients.
 template <size_t kBytes, typename T>
 uint8_t JoinGroup(ByteView bytes, uint32_t shift, uint8_t* positions, size_t count, T* values) {
-#if defined(__x86_64__)
-  if constexpr (kBytes == 32 && sizeof(T) == 1) {
-    if (count % avx2::kByteStep == 0 &&
-        bytes.size() >= GetQuotientOffset(count, shift) + avx2::kByteReadSlack) {
-      return avx2::JoinBytes(&bytes[1], shift, positions, count, values);
+  if constexpr (kBytes == vector_join::kVectorBytes && sizeof(T) == 1) {
+    if (count % vector_join::kByteStep == 0 &&
+        bytes.size() >= GetQuotientOffset(count, shift) + vector_join::kByteReadSlack) {
+      return vector_join::JoinBytes(&bytes[1], shift, positions, count, values);
     }
-  } else if constexpr (kBytes == 32 && sizeof(T) == 4) {
-    if (count % avx2::kWordStep == 0 &&
-        bytes.size() >= GetQuotientOffset(count, shift) + avx2::kWordReadSlack) {
+  } else if constexpr (kBytes == vector_join::kVectorBytes && sizeof(T) == 4) {
+    if (count % vector_join::kWordStep == 0 &&
+        bytes.size() >= GetQuotientOffset(count, shift) + vector_join::kWordReadSlack) {
       uint8_t quotient_bits = 0;
       DispatchPlaneCount<sizeof(T)>(shift / 8, [&](auto plane_count) {
         quotient_bits =
-            avx2::JoinWords<plane_count>(&bytes[1], shift % 8, positions, count, values);
+            vector_join::JoinWords<plane_count>(&bytes[1], shift % 8, positions, count, values);
       });
       return quotient_bits;
     }
   }
-#endif
   alignas(64)
       uint8_t padded[GetPaddedReadSize(kRiceGroupValueCount, 8 * sizeof(T) - 1) + kRiceSlackBytes];
   if (const size_t read_size = GetPaddedReadSize(count, shift); bytes.size() < read_size) {

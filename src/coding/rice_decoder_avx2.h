@@ -11,11 +11,13 @@
 #include "coding/rice_group.h"
 #include "coding/simd.h"
 
-// The Rice decoder's last step for AVX2, where the compiler's own loops take twice as long. Both
-// functions join the parts of a group (rice_group.h) into values, and return the OR of the
-// quotients. Entry i + 1 of `positions` is the end of quotient i, modulo 256.
+// The Rice decoder's last step for AVX2, with fewer instructions than the compiler's own loops.
+// JoinBytes and JoinWords join the parts of a group (rice_group.h) into values, and return the OR
+// of the quotients. Entry i + 1 of `positions` is the end of quotient i, modulo 256.
 
-namespace codedlm::coding::avx2 {
+namespace codedlm::coding::vector_join {
+
+inline constexpr size_t kVectorBytes = 32;
 
 // For each width of a remainder: which bytes, and which shifts, align 8 remainders.
 struct RemainderLayout {
@@ -133,6 +135,6 @@ template <size_t kPlaneCount>
   return JoinByteBits(quotient_bits);
 }
 
-}  // namespace codedlm::coding::avx2
+}  // namespace codedlm::coding::vector_join
 
 #endif
