@@ -87,3 +87,18 @@ I expected the softmax within blocks to be twice as fast as the 8-bit cache's. W
 also multiplies the mean key, and waits for five reductions across lanes for each block and query. What it buys there is the byte weights.
 
 Narrowing one layer of a block takes 55 to 80 µs, and an estimated 190 on a Cortex-A76. That is 1 to 3 µs for each position, so it was not tuned.
+
+Resident blocks stay in ordinary pages. Huge pages saved 7% with AVX2. Blocks are on the heap, though, and the kernel would fill the holes that
+trimming leaves there, outside every memory budget.
+
+## Coded blocks on devices
+
+A device unpacked its shares to 32-bit lanes and multiplied those. Shares of narrow blocks have about 4 to 11 bits, so it now multiplies 16-bit lanes. A wider part, or a block
+whose weights could overflow a 32-bit sum, takes a plain loop. These are the factors for one row and 62 narrow blocks, with the unpacking and the decoding of weights.
+
+| Round | AVX2 | AVX-512 | Cortex-A76, estimated µs before and after |
+|---|---|---|---|
+| Scores | 1.25 | 1.13 | 696, 509 |
+| Values | 1.25 | 1.14 | 790, 577 |
+
+About half of the time is unpacking, waiting for memory and decoding the weights. Unpacking straight to 16 bits would be the next step.

@@ -167,6 +167,27 @@ Ints<sizeof(S)> AddPairProducts(S left, S right, Ints<sizeof(S)> sums) {
 #endif
 }
 
+// Returns the operand of AddPairProducts whose lane i gets the products of first[i] and second[i],
+// which fit int16.
+template <typename I>
+Shorts<sizeof(I)> PairLanes(I first, I second) {
+#if defined(__x86_64__)
+  return std::bit_cast<Shorts<sizeof(I)>>((first & 0xffff) | second << 16);
+#else
+  return vuzp1q_s16(vreinterpretq_s16_s32(first), vreinterpretq_s16_s32(second));
+#endif
+}
+
+// As PairLanes, with pair[0] and pair[1] in every lane.
+template <size_t kBytes>
+Shorts<kBytes> BroadcastPair(const int16_t* pair) {
+#if defined(__x86_64__)
+  return std::bit_cast<Shorts<kBytes>>(BroadcastLane<Ints<kBytes>>(LoadUnaligned<int32_t>(pair)));
+#else
+  return vcombine_s16(vld1_dup_s16(pair), vld1_dup_s16(pair + 1));
+#endif
+}
+
 // Returns the lanes of `first` and then of `second`, saturated to int16.
 template <typename I>
 Shorts<sizeof(I)> PackToShorts(I first, I second) {
