@@ -226,7 +226,6 @@ void BlockCache::SetLimits(uint32_t block_limit, uint32_t open_block_count) {
 }
 
 void BlockCache::EvictBlocks() {
-  held_objects_.clear();
   PurgeRevokedBlocks();
   std::erase_if(retired_blocks_, [](const auto& node) { return !IsPinned(node.mapped()); });
   if (blocks_.size() > block_limit_) {

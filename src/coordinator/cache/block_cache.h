@@ -113,11 +113,6 @@ class BlockCache final : private DeviceObserver {
   // Returns whether the block's metadata has its sketch, which a peer needs. If not, the sketch is
   // derived again in the background. Either way, it is then kept for some seconds.
   bool RequireSketch(CacheBlock& block);
-  // Keeps `object` until the next EvictBlocks, so that it can refer to buffers of blocks without
-  // holding evicted ones for long.
-  void HoldUntilEviction(std::shared_ptr<const void> object) {
-    held_objects_.push_back(std::move(object));
-  }
 
   // Returns whether the block's metadata is intact, and retires the block if not.
   bool VerifyMetadata(CacheBlock& block);
@@ -229,7 +224,6 @@ class BlockCache final : private DeviceObserver {
   uint64_t resident_bytes_ = 0;
   uint64_t metadata_bytes_ = 0;
   std::deque<Digest> required_sketch_names_;  // The first one is being derived.
-  std::vector<std::shared_ptr<const void>> held_objects_;
   StepRunner steps_;  // Its tasks use `sealer_`.
   CallbackGuard guard_;
 };

@@ -109,7 +109,7 @@ void CachedSequence::PrepareChunk(uint32_t row_count) {
   cache_.RecordOwnComputation(provenance_);
   CancelSealing();
   chunk_row_count_ = row_count;
-  context_.reset();
+  context_ = MakeSealedContext();
   is_chunk_damaged_ = false;
   initial_damage_count_ = cache_.GetDamageCounter().GetTotalCount();
   const size_t count = DivideRoundingUp(GetOpenCount() + row_count, model::kBlockPositions);
@@ -124,20 +124,20 @@ void CachedSequence::PrepareChunk(uint32_t row_count) {
 
 std::shared_ptr<const SealedContext> CachedSequence::GetLayerViews(
     uint32_t layer, uint32_t first_position, std::vector<model::KvLayerView>& views) {
-  std::shared_ptr<const SealedContext> context = context_.lock();
-  if (context == nullptr) {
-    context_ = context = MakeSealedContext();
-    cache_.HoldUntilEviction(context);
-  }
+  if (context_ == nullptr) context_ = MakeSealedContext();
   views.clear();
-  for (const model::KvLayerView& view : context->first_layer_views)
+  for (const model::KvLayerView& view : context_->first_layer_views)
     views.push_back(cache_.GetMetadataLayout(views.size()).SelectLayer(view, layer));
   for (const OpenBlock& block : open_blocks_) {
     const bool is_full = views.size() < first_position / model::kBlockPositions;
     views.emplace_back(is_full ? block.GetSealedLayerView(layer) : block.GetLayerView(layer))
         .is_damaged = &is_chunk_damaged_;
   }
-  return context;
+  return context_;
+}
+
+void CachedSequence::RefreshContext(bool is_in_pass) {
+  if (context_ != nullptr && (!is_in_pass || !context_->remote_blocks.empty())) context_ = nullptr;
 }
 
 std::shared_ptr<const SealedContext> CachedSequence::MakeSealedContext() {
@@ -184,6 +184,7 @@ void CachedSequence::CancelSealing() {
 
 void CachedSequence::DropOpenBlocks() {
   CancelSealing();
+  context_ = nullptr;
   open_blocks_.clear();
 }
 
@@ -230,6 +231,7 @@ void CachedSequence::CommitChunk(uint32_t row_count) {
   computed_count_ += row_count;
   CODEDLM_CHECK(blocks_.size() + seals_.size() == computed_count_ / model::kBlockPositions);
   seal_computations_.clear();
+  context_ = nullptr;
   for (BlockSeal& seal : std::exchange(seals_, {})) {
     CacheBlock& block = cache_.AddSealedBlock(names_[blocks_.size()], blocks_.size(),
                                               std::move(open_blocks_.front()).TakeSealedValues(),

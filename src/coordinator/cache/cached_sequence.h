@@ -82,6 +82,10 @@ class CachedSequence {
   // valid while the result is held.
   std::shared_ptr<const SealedContext> GetLayerViews(uint32_t layer, uint32_t first_position,
                                                      std::vector<model::KvLayerView>& views);
+  // A chunk whose blocks are all resident when it is prepared reads them until it ends, even if
+  // they are evicted: its rows may be in many groups, each of which would run cache rounds. Call
+  // this periodically, so that other chunks see changes, and an abandoned one holds no memory.
+  void RefreshContext(bool is_in_pass);
   // States that `layer` has all positions before `end`. If those are all of the prepared chunk, the
   // blocks that it completes are sealed in that layer by background tasks. VerifyChunk does
   // whatever these have not done.
@@ -141,7 +145,7 @@ class CachedSequence {
 
   // Of the prepared chunk.
   uint32_t chunk_row_count_ = 0;
-  std::weak_ptr<const SealedContext> context_;
+  std::shared_ptr<const SealedContext> context_;
   // These two are for the first open blocks.
   std::vector<std::shared_ptr<SealComputation>> seal_computations_;
   std::vector<BlockSeal> seals_;

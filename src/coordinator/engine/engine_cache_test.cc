@@ -56,6 +56,20 @@ TEST_F(EngineCacheTest, BlockStaysResidentBrieflyForItsLastAcknowledgement) {
   EXPECT_EQ(engines_[0]->status.resident_cache_bytes, 0);
 }
 
+// Each of the pass's groups of rows would run cache rounds of its own, one after the other.
+TEST_F(EngineCacheTest, BlockThatIsEvictedDuringAPassIsStillReadLocally) {
+  tuning_.spreads_prompts = false;
+  tuning_.max_pass_row_count = model::kBlockPositions;
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, 2 * model::kBlockPositions - 1), 1);
+  const BlockCache& cache = engines_[0]->engine.GetCache();
+  WaitUntil([&] { return cache.GetResidentBytes() > 0; });
+  WaitUntil([&] { return cache.GetResidentBytes() == 0; });
+  ASSERT_THAT(answers_["job"], IsEmpty());
+  ExpectReferenceAnswers();
+  EXPECT_EQ(SumCounter(&GeneratorCounters::cache_rounds), 0);
+}
+
 TEST_F(EngineCacheTest, ExcludesLiarsInAttentionRounds) {
   StartStation();
   SetLie(1, testing::LieMode::kOffByOne, testing::LieScope::kAttention);

@@ -105,6 +105,7 @@ void SessionTable::HandleTick(uint32_t other_open_block_count) {
     if (!VerifyJob(*session, cache_.GetDamageCounter()) && session->is_in_pass) {
       session->was_job_damaged_in_pass = true;
     }
+    session->sequence->RefreshContext(session->is_in_pass);
     session->unreadable_tick_count =
         IsReadable(*session->sequence) ? 0 : session->unreadable_tick_count + 1;
     if (session->awaited_tick_count > 0) --session->awaited_tick_count;
