@@ -59,7 +59,10 @@ void CoordinatorLinks::HandleTick(const proto::CoordinatorLoad& own_load) {
   for (uint32_t peer = 0; peer < peers_.size(); ++peer) {
     const std::optional<proto::RelayedLoad> load = FindLiveLoad(peer);
     if (!load) continue;
-    last_reservations_[peer] = {load->reserved_block_count(), tick_ + kOrphanedReservationTicks};
+    // A relayed load can be older than the peer's own last one, so it lowers nothing at first.
+    Reservation& reservation = last_reservations_[peer];
+    if (load->reserved_block_count() >= reservation.block_count || tick_ >= reservation.expiry_tick)
+      reservation = {load->reserved_block_count(), tick_ + kOrphanedReservationTicks};
     if (IsResponsive(peer)) *message.mutable_load()->add_relayed_loads() = *load;
   }
   for (uint32_t peer = 0; peer < peers_.size(); ++peer) {
@@ -140,7 +143,12 @@ void CoordinatorLinks::OnFrame(uint32_t peer, Frame frame) {
   proto::CacheExchangeMessage message;
   if (!message.ParseFromString(frame.header)) return;
   liveness_.RecordMessage(peer, GetTickTime());
-  if (message.has_load()) peers_[peer].load = message.load();
+  if (message.has_load()) {
+    peers_[peer].load = message.load();
+    // The peer may fail before the next tick.
+    last_reservations_[peer] = {message.load().reserved_block_count(),
+                                tick_ + kOrphanedReservationTicks};
+  }
   const auto& failure_counts = message.load().failure_counts();
   for (int id = 0; id < std::min<int>(failure_counts.size(), peers_.size()); ++id)
     failures_->RaiseCount(id, failure_counts[id]);
