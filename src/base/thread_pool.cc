@@ -2,32 +2,12 @@
 
 #include <sched.h>
 
-#include <chrono>
 #include <limits>
 
-#include "base/busy_time.h"
+#include "base/spin_wait.h"
 #include "base/status.h"
 
 namespace codedlm {
-namespace {
-
-// The loops of a forward pass follow each other within microseconds, while a futex wake-up takes
-// tens of microseconds, so a thread polls for this long before it blocks.
-constexpr std::chrono::microseconds kPollDuration{100};
-
-void WaitForChange(const std::atomic<uint32_t>& value, uint32_t old_value) {
-  const auto deadline = std::chrono::steady_clock::now() + kPollDuration;
-  PollingMeter meter;
-  while (value.load(std::memory_order_acquire) == old_value) {
-    if (meter.EndPoll(/*has_found_work=*/false) < deadline) {
-      std::this_thread::yield();
-    } else {
-      value.wait(old_value, std::memory_order_acquire);
-    }
-  }
-}
-
-}  // namespace
 
 size_t GetAvailableCpuCount() {
   cpu_set_t cpus;
@@ -35,7 +15,8 @@ size_t GetAvailableCpuCount() {
   return static_cast<size_t>(CPU_COUNT(&cpus));
 }
 
-ThreadPool::ThreadPool(size_t thread_count) {
+ThreadPool::ThreadPool(size_t thread_count, std::chrono::nanoseconds poll_duration)
+    : poll_duration_(poll_duration) {
   CODEDLM_CHECK(thread_count >= 1);
   for (size_t thread_index = 1; thread_index < thread_count; ++thread_index) {
     workers_.emplace_back([this, thread_index] { RunWorker(thread_index); });
@@ -67,6 +48,10 @@ void ThreadPool::ParallelFor(size_t task_count, const Task& task) {
   while (const uint32_t unfinished_count = unfinished_count_) {
     WaitForChange(unfinished_count_, unfinished_count);
   }
+}
+
+void ThreadPool::WaitForChange(const std::atomic<uint32_t>& value, uint32_t old_value) const {
+  if (!SpinUntil(poll_duration_, [&] { return value != old_value; })) value.wait(old_value);
 }
 
 void ThreadPool::RunWorker(size_t thread_index) {

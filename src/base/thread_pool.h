@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -12,6 +13,10 @@ namespace codedlm {
 // Returns the number of CPUs in the calling thread's affinity mask.
 size_t GetAvailableCpuCount();
 
+// Parallel steps follow each other within microseconds, while a futex wake-up takes tens of
+// microseconds, so the threads that share them poll at least this long before they block.
+inline constexpr std::chrono::microseconds kMinPollDuration{200};
+
 // A fixed set of threads for fork-join loops over compute-bound tasks.
 class ThreadPool {
  public:
@@ -20,7 +25,8 @@ class ThreadPool {
   using Task = std::function<void(size_t task_index, size_t thread_index)>;
 
   // `thread_count` includes the caller of ParallelFor: with 1, no thread is started.
-  explicit ThreadPool(size_t thread_count = GetAvailableCpuCount());
+  explicit ThreadPool(size_t thread_count = GetAvailableCpuCount(),
+                      std::chrono::nanoseconds poll_duration = kMinPollDuration);
   ThreadPool(const ThreadPool&) = delete;
   ThreadPool& operator=(const ThreadPool&) = delete;
   ~ThreadPool();
@@ -32,8 +38,11 @@ class ThreadPool {
   void ParallelFor(size_t task_count, const Task& task);
 
  private:
+  void WaitForChange(const std::atomic<uint32_t>& value, uint32_t old_value) const;
   void RunWorker(size_t thread_index);
   void RunUnclaimedTasks(size_t thread_index);
+
+  const std::chrono::nanoseconds poll_duration_;
 
   // Written only while no task is unclaimed or running.
   const Task* task_ = nullptr;

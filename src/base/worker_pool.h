@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -13,13 +14,21 @@
 
 namespace codedlm {
 
+struct WorkerPoolOptions {
+  // Each worker first calls this.
+  std::function<void()> initialize_thread = [] {};
+  // Workers poll for this long after the last task or submission, and then sleep.
+  Duration poll_duration{};
+  // Whether the loop runs a task that is not bulk when no worker is free for it. No task may
+  // block then.
+  bool uses_loop_thread = false;
+};
+
 // The production TaskRunner. Workers put finished tasks on a completion queue, which the loop
 // drains. Without workers the loop runs every task itself, and reads the network between them.
 class WorkerPool final : public TaskRunner {
  public:
-  // Each worker first calls `initialize_thread`.
-  WorkerPool(
-      EventLoop& loop, size_t worker_count, const std::function<void()>& initialize_thread = [] {});
+  WorkerPool(EventLoop& loop, size_t worker_count, WorkerPoolOptions options = {});
   // Waits for the running work, and drops all other tasks.
   ~WorkerPool() override;
 
@@ -31,6 +40,8 @@ class WorkerPool final : public TaskRunner {
   class TaskQueue {
    public:
     bool IsEmpty() const { return tasks_[0].empty() && tasks_[1].empty(); }
+    size_t CountTasks(bool is_bulk) const { return tasks_[is_bulk].size(); }
+    size_t CountTasks() const { return tasks_[0].size() + tasks_[1].size(); }
     void PushTask(ComputeTask task) { tasks_[task.is_bulk].push_back(std::move(task)); }
     ComputeTask PopTask();
     void RemoveLane(uint32_t lane);
@@ -41,21 +52,30 @@ class WorkerPool final : public TaskRunner {
 
   void ScheduleLoopTasks();
   void RunLoopTasks();
+  std::optional<ComputeTask> TakeLoopTask(bool allows_bulk);
+  // These two require a lock of mutex_.
+  bool HasTaskForLoop() const;
+  // Returns false if the pool is stopping.
+  bool WaitForTask(std::unique_lock<std::mutex>& lock);
   void RunWorker(size_t worker_index);
   void DrainCompletions();
 
   EventLoop& loop_;
+  const WorkerPoolOptions options_;
   TaskQueue loop_tasks_;
   bool are_loop_tasks_scheduled_ = false;
 
   std::mutex mutex_;  // Guards the members from here to is_stopping_.
   TaskQueue worker_tasks_;
   std::vector<std::optional<uint32_t>> running_lanes_;  // By worker.
+  size_t sleeping_count_ = 0;
   std::deque<ComputeTask> completions_;
   bool is_drain_posted_ = false;
   bool is_stopping_ = false;
 
-  std::condition_variable task_submitted_;
+  // Polling workers watch this. It changes with each submission, and when the pool stops.
+  alignas(64) std::atomic<uint32_t> generation_ = 0;
+  alignas(64) std::condition_variable task_submitted_;
   std::condition_variable task_finished_;
   std::vector<std::thread> workers_;
   CallbackGuard guard_;

@@ -3,7 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <ctime>
 #include <latch>
+
+#include "base/spin_wait.h"
 
 namespace codedlm {
 namespace {
@@ -75,6 +78,64 @@ TEST(WorkerPoolTest, WorkersRunConcurrentlyAndCompleteOnTheLoop) {
   }
   loop.RunUntil([&] { return done_count == 4; });
   EXPECT_EQ(thread_mask, 0b1111);
+}
+
+TEST(WorkerPoolTest, LoopRunsOnlyTheUrgentTasksThatNoWorkerIsFreeFor) {
+  ManualLoop loop;
+  WorkerPool pool(loop, 1, {.uses_loop_thread = true});
+  std::latch started(1);
+  std::latch released(1);
+  std::vector<size_t> thread_indexes(3, SIZE_MAX);
+  int done_count = 0;
+  const auto submit = [&](size_t index, bool is_bulk) {
+    pool.SubmitTask({.is_bulk = is_bulk,
+                     .work =
+                         [&, index](size_t thread_index) {
+                           thread_indexes[index] = thread_index;
+                           if (index != 0) return;
+                           started.count_down();
+                           released.wait();
+                         },
+                     .on_done = [&] { ++done_count; }});
+  };
+  submit(0, /*is_bulk=*/false);
+  started.wait();
+  submit(1, /*is_bulk=*/true);
+  submit(2, /*is_bulk=*/false);
+  loop.RunUntil([&] { return done_count == 1; });
+  released.count_down();
+  loop.RunUntil([&] { return done_count == 3; });
+  EXPECT_THAT(thread_indexes, ElementsAre(1, 1, 0));
+}
+
+// The pauses lie around the poll duration, so that submissions meet workers that fall asleep.
+TEST(WorkerPoolTest, PollingWorkersLoseNoTask) {
+  for (const bool uses_loop_thread : {false, true}) {
+    ManualLoop loop;
+    WorkerPool pool(
+        loop, 3,
+        {.poll_duration = std::chrono::microseconds(20), .uses_loop_thread = uses_loop_thread});
+    for (size_t batch = 0; batch < 1000; ++batch) {
+      std::vector<int> run_counts(1 + batch % 7, 0);
+      size_t done_count = 0;
+      for (int& run_count : run_counts) {
+        pool.SubmitTask({.is_bulk = batch % 5 == 0,
+                         .work = [&](size_t /*thread_index*/) { ++run_count; },
+                         .on_done = [&] { ++done_count; }});
+      }
+      loop.RunUntil([&] { return done_count == run_counts.size(); });
+      ASSERT_THAT(run_counts, ::testing::Each(1));
+      SpinUntil(std::chrono::microseconds(batch % 40), [] { return false; });
+    }
+  }
+}
+
+TEST(WorkerPoolTest, IdleWorkersStopPolling) {
+  ManualLoop loop;
+  WorkerPool pool(loop, 2, {.poll_duration = std::chrono::microseconds(200)});
+  const std::clock_t start = std::clock();
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  EXPECT_LT(std::clock() - start, CLOCKS_PER_SEC / 20);
 }
 
 TEST(WorkerPoolTest, CancellingWaitsForRunningWorkAndDropsTheRest) {

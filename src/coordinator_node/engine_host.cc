@@ -47,8 +47,12 @@ Status EngineHost::StartEngine(coordinator::EngineOptions options) {
   CODEDLM_ASSIGN_OR_RETURN(
       instance->cache_transport,
       station::ConnectCoordinatorMesh(loop, config_, &station::CoordinatorAddress::cache_port));
-  WorkerPool& workers =
-      instance->workers.emplace(loop, config_.thread_count - 1, RecordCrashesOfThisThread);
+  const Duration poll_duration =
+      station::GetPollDuration(config_.thread_count, config_.busy_poll_microseconds);
+  loop.SetBusyPollDuration(poll_duration);
+  WorkerPool& workers = instance->workers.emplace(
+      loop, config_.thread_count - 1,
+      WorkerPoolOptions{RecordCrashesOfThisThread, poll_duration, /*uses_loop_thread=*/true});
   options.self_check = self_check_.MakeEngineOptions(loop);
   coordinator::Engine& engine = instance->engine.emplace(
       std::move(options), loop, *instance->devices, *instance->cache_transport, workers);

@@ -17,8 +17,7 @@ Result<std::unique_ptr<WitnessListener>> WitnessListener::Create(
     net::AsioEventLoop& loop, station::CoordinatorConfig config,
     const std::vector<coordinator::SlotRecord>& slot_records,
     coordinator::Engine::WitnessHandler on_reply) {
-  // These three serve only the rounds.
-  config.busy_poll_microseconds = 0;
+  // These two serve only the rounds.
   config.use_multicast = false;
   config.use_relays = false;
   CODEDLM_ASSIGN_OR_RETURN(auto devices, station::ListenForDevices(loop, config));

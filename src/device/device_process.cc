@@ -5,6 +5,7 @@
 #include "base/thread_pool.h"
 #include "device/device.h"
 #include "protocol/device_memory.h"
+#include "station/transports.h"
 
 namespace codedlm::device {
 
@@ -16,7 +17,10 @@ Status RunDevice(const station::DeviceConfig& config, net::AsioEventLoop& loop,
                      config.memory_bytes, protocol::kDeviceOverheadBytes);
   }
   const HeapTrimmer trimmer(loop, config.memory_bytes - protocol::kDeviceOverheadBytes / 4);
-  ThreadPool pool(config.thread_count);
+  const Duration poll_duration =
+      station::GetPollDuration(config.thread_count, config.busy_poll_microseconds);
+  loop.SetBusyPollDuration(poll_duration);
+  ThreadPool pool(config.thread_count, poll_duration);
   DiskDeviceStorage storage(config.data_directory);
   const BoardMonitor board({config.data_directory,
                             !net::IsLoopbackHost(config.coordinators[0].host),

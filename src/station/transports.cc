@@ -1,5 +1,6 @@
 #include "station/transports.h"
 
+#include "base/thread_pool.h"
 #include "net/multicast/frame_trailer.h"
 #include "net/multicast/multicast_transport.h"
 
@@ -9,6 +10,11 @@ namespace {
 constexpr const char* kDeviceChannel = "devices";
 
 }  // namespace
+
+Duration GetPollDuration(uint32_t thread_count, uint32_t busy_poll_microseconds) {
+  const std::chrono::microseconds configured(busy_poll_microseconds);
+  return thread_count > 1 ? std::max(configured, kMinPollDuration) : configured;
+}
 
 Result<std::unique_ptr<Transport>> ListenForDevices(net::AsioEventLoop& loop,
                                                     const CoordinatorConfig& config) {
@@ -22,7 +28,6 @@ Result<std::unique_ptr<Transport>> ListenForDevices(net::AsioEventLoop& loop,
   options.limits.max_header_bytes = 64 << 10;  // The largest valid header has 1,024 block names.
   options.limits.padding_header = net::MakePaddingHeader();
   CODEDLM_ASSIGN_OR_RETURN(auto connections, net::CreateTlsTransport(loop, std::move(options)));
-  loop.SetBusyPollDuration(std::chrono::microseconds(config.busy_poll_microseconds));
   net::FanOutOptions fan_out{.uses_relays = config.use_relays};
   if (config.use_multicast)
     fan_out.group = net::DrawMulticastGroup(config.GetOwnAddress().device_port);
@@ -39,7 +44,6 @@ Result<std::unique_ptr<Transport>> ConnectToCoordinators(net::AsioEventLoop& loo
     options.dial_endpoints[id] = config.coordinators[id];
   }
   CODEDLM_ASSIGN_OR_RETURN(auto connections, net::CreateTlsTransport(loop, std::move(options)));
-  loop.SetBusyPollDuration(std::chrono::microseconds(config.busy_poll_microseconds));
   return net::AddMulticastReceiver(loop, std::move(connections));
 }
 

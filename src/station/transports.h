@@ -14,8 +14,11 @@ namespace codedlm::station {
 // between coordinators, the defaults of TransportLimits apply.
 inline constexpr uint32_t kMaxDevicePayloadBytes = 32 << 20;
 
-// A coordinator's connections to the devices, indexed by slot. This and ConnectToCoordinators carry
-// the rounds, so they also apply busy_poll_microseconds to `loop`.
+// Returns how long the loop and the workers that serve rounds poll before they sleep. A node with
+// several threads always polls briefly, because a wake-up takes as long as a short task.
+Duration GetPollDuration(uint32_t thread_count, uint32_t busy_poll_microseconds);
+
+// A coordinator's connections to the devices, indexed by slot.
 Result<std::unique_ptr<Transport>> ListenForDevices(net::AsioEventLoop& loop,
                                                     const CoordinatorConfig& config);
 

@@ -20,6 +20,7 @@ namespace codedlm::net {
 namespace {
 
 constexpr uint32_t kDeviceCount = 12;
+constexpr uint32_t kAllDevices = (1U << kDeviceCount) - 1;
 constexpr uint32_t kRequestCount = 27;
 constexpr uint32_t kRepliesPerRequest = 9;
 constexpr size_t kHeaderBytes = 24;
@@ -54,17 +55,17 @@ class TransportPath final : public MessagePath {
           device.loop, create_connections(device, network_.MakeDeviceOptions({slot, 0})));
       device.transport->SetHandler(device);
     }
-    // The connections and the probes.
-    const TimePoint end_time = owner_.loop.GetTime() + std::chrono::milliseconds(500);
-    while (owner_.loop.GetTime() < end_time) {
-      owner_.loop.RunReadyTasks();
-      for (Node& device : devices_) device.loop.RunReadyTasks();
+    // One copy means that all devices are connected, and have received a probe.
+    while (owner_.connected_count < kDeviceCount ||
+           owner_.transport->SendToMany(kAllDevices, {}, /*allows_relays=*/false) != 1) {
+      RunAllLoops();
     }
+    RunAllLoops();
   }
 
   void SendRequest(const SharedBytes& payload) override {
     const Frame frame{std::string(kHeaderBytes, 'h'), payload};
-    CODEDLM_CHECK(owner_.transport->SendToMany((1U << kDeviceCount) - 1, frame, true) == 1);
+    CODEDLM_CHECK(owner_.transport->SendToMany(kAllDevices, frame, true) == 1);
   }
   void ReceiveRequest(uint32_t device_index) override { devices_[device_index].ReceiveFrame(); }
   void SendReply(uint32_t device_index, const SharedBytes& payload) override {
@@ -76,7 +77,7 @@ class TransportPath final : public MessagePath {
 
  private:
   struct Node : TransportHandler {
-    void OnConnected(const PeerIdentity& /*peer*/) override {}
+    void OnConnected(const PeerIdentity& /*peer*/) override { ++connected_count; }
     void OnFrame(uint32_t /*peer_index*/, Frame frame) override {
       payloads.push_back(std::move(frame.payload));
     }
@@ -91,8 +92,17 @@ class TransportPath final : public MessagePath {
 
     AsioEventLoop loop;
     std::unique_ptr<Transport> transport;
+    uint32_t connected_count = 0;
     std::deque<SharedBytes> payloads;
   };
+
+  void RunAllLoops() {
+    for (int turn = 0; turn < 10; ++turn) {
+      owner_.loop.RunReadyTasks(std::chrono::milliseconds(1));
+      for (Node& device : devices_) device.loop.RunReadyTasks();
+    }
+    for (Node& device : devices_) device.payloads.clear();
+  }
 
   testing::TestNetwork network_;
   Node owner_;
