@@ -4,6 +4,7 @@ import pytest
 
 from arm_cost.cycle_model import rewrite_instruction
 from arm_cost.station_estimate import STEPS, estimate_station
+from load_tool.station import get_binary_path, run_command
 
 
 @pytest.mark.parametrize(
@@ -19,6 +20,15 @@ from arm_cost.station_estimate import STEPS, estimate_station
 )
 def test_only_misjudged_instructions_are_rewritten(instruction, expected):
     assert rewrite_instruction(instruction) == expected
+
+
+@pytest.mark.parametrize("step", STEPS.values())
+def test_each_step_names_a_benchmark(step):
+    program, _, name = step.partition(":")
+    path = get_binary_path().with_name(program)
+    if not path.exists():
+        pytest.skip(f"{program} is not built")
+    assert name in run_command(path, "--benchmark_list_tests").splitlines()
 
 
 def test_slow_attention_makes_the_owners_the_limit_of_long_contexts_only():

@@ -27,9 +27,7 @@ STEPS = {
     "parity shard, 13 rows": PRODUCT.format(8, 13),
     "input encoding": "rice_code_benchmark:EncodeRice<int8_t>/5120/3",
     "decoding and checks, 8 rows": "coding_benchmark:CollectWeightRounds/13b_shares_8/8",
-    "nonlinear steps, 8 rows": (
-        "forward_pass_benchmark:MeasureLayer/sequences:8/rows:1/position:0/checked:1"
-    ),
+    "nonlinear steps, 8 rows": "forward_pass_benchmark:MeasureLayer/sequences:8",
     "attention, 930 positions": ATTENTION.format(930),
     "attention, 4000 positions": ATTENTION.format(4000),
 }
