@@ -21,7 +21,11 @@ Json FormatBoard(const BoardReadings& board, const std::string& address,
           {"temperature_celsius", FormatInUnit(board.temperature_millicelsius, 1e3)},
           {"disk_free_bytes", FormatOptional(board.disk_free_bytes)},
           {"disk_sync_ms", FormatInUnit(board.disk_sync_microseconds, 1e3)},
-          {"link_mbit_per_s", FormatOptional(board.link_mbit_per_second)}};
+          {"link_mbit_per_s", FormatOptional(board.link_mbit_per_second)},
+          {"link_down_count", FormatOptional(board.link_down_count)},
+          {"link_error_ratio", FormatInUnit(board.link_errors_per_million_frames, 1e6)},
+          {"energy_efficient_ethernet", board.has_energy_efficient_ethernet},
+          {"memory_bytes", FormatOptional(board.memory_bytes)}};
 }
 
 // A replica that has not yet loaded the store knows no slot records.

@@ -2,13 +2,9 @@
 
 #include <cstdint>
 
-#include "base/status.h"
-
 namespace codedlm {
 
+// Returns MemTotal of /proc/meminfo.
 uint64_t GetPhysicalMemoryBytes();
-
-// Fails, with both numbers, if a node's `memory_bytes` exceeds this machine's memory.
-Status CheckPhysicalMemory(uint64_t memory_bytes);
 
 }  // namespace codedlm

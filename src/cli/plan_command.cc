@@ -117,6 +117,12 @@ Status PrintPlan(PlanOptions options) {
   PrintLoad(plan, options);
   options.board.has_both_roles = layout.shared_board_count > 0;
   PrintSpeed(coordinator::EstimateSpeed(config, code, plan, options.session_count, options.board));
+  if (options.token_count > config.context_length) {
+    fmt::print(stderr,
+               "warning: --tokens is {}, but the model's context has {} tokens, so the station "
+               "rejects such a request\n",
+               options.token_count, config.context_length);
+  }
   return plan.CheckSessionFits(options.token_count);
 }
 

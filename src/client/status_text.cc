@@ -69,14 +69,15 @@ std::string FormatStationSummary(const Json& status) {
 }
 
 TableRow AppendBoardHeaders(TableRow row) {
-  row.insert(row.end(), {"LAST CONTACT", "VERSION", "TEMPERATURE", "FREE DISK"});
+  row.insert(row.end(), {"LAST CONTACT", "VERSION", "TEMPERATURE", "FREE DISK", "LINK"});
   return row;
 }
 
 TableRow AppendBoardCells(const Json& node, TableRow row) {
   row.insert(row.end(), {FormatLastContact(node), FormatCell(GetMember(node, "version")),
                          FormatMeasurement(GetMember(node, "temperature_celsius"), "C"),
-                         FormatMeasurement(GetMember(node, "disk_free_bytes"), "GB", 1e9)});
+                         FormatMeasurement(GetMember(node, "disk_free_bytes"), "GB", 1e9),
+                         FormatMeasurement(GetMember(node, "link_mbit_per_s"), "Gbit/s", 1e3)});
   return row;
 }
 

@@ -7,7 +7,6 @@
 #include "base/board_monitor.h"
 #include "base/file.h"
 #include "base/heap_trimmer.h"
-#include "base/physical_memory.h"
 #include "base/worker_pool.h"
 #include "coordinator/control/log/gated_store.h"
 #include "coordinator/control/log/request_log.h"
@@ -115,7 +114,6 @@ coordinator::RemediationController::Options MakeRemediationOptions(
 }
 
 Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode& self_check) {
-  CODEDLM_RETURN_IF_ERROR(CheckPhysicalMemory(config.memory_bytes));
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(config.data_directory));
   CODEDLM_RETURN_IF_ERROR(self_check.RunInitialChecks());
 
@@ -148,8 +146,9 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
   log_options.damage = damage;
   log_options.self_check_failures = self_check.GetFailureCounts();
   log_options.crash_reports = &crash_reports;
-  const BoardMonitor board(
-      {config.data_directory, !net::IsLoopbackHost(config.GetOwnAddress().host)});
+  const BoardMonitor board({config.data_directory,
+                            !net::IsLoopbackHost(config.GetOwnAddress().host),
+                            config.memory_bytes});
   const api::ApiServer* running_api = nullptr;
   log_options.read_board = [&] { return ReadCoordinatorBoard(board, running_api); };
   coordinator::GatedStore gated_store(*store,

@@ -9,6 +9,7 @@
 #include "model/model_text.h"
 #include "request/completion_request.h"
 #include "request/system_prompt.h"
+#include "station/board_fit.h"
 #include "station/config_parser.h"
 
 namespace codedlm::coordinator_node {
@@ -89,9 +90,9 @@ Status CheckProposedConfig(std::string_view text, const coordinator::ServedModel
   CODEDLM_ASSIGN_OR_RETURN(const toml::table table,
                            station::ParseToml(text, station::kSpecFileName));
   CODEDLM_ASSIGN_OR_RETURN(
-      const station::CoordinatorConfig config,
+      station::CoordinatorConfig config,
       station::ParseCoordinatorConfig(table, station::kSpecFileName, station::FileAccess::kNone));
-  CODEDLM_RETURN_IF_ERROR(CheckPhysicalMemory(config.memory_bytes));
+  CODEDLM_RETURN_IF_ERROR(station::FitMemoryBudget(GetPhysicalMemoryBytes(), config));
   if (served == nullptr) return {};
   CODEDLM_RETURN_IF_ERROR(CheckOperatorTexts(config, served->codec));
   CODEDLM_RETURN_IF_ERROR(

@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "base/cpu_cores.h"
 #include "base/file.h"
-#include "base/thread_pool.h"
 #include "coding/code.h"
 #include "protocol/frames.h"
 #include "station/certificates.h"
@@ -43,7 +43,7 @@ void ReadNodeKeys(TomlReader& reader, const fs::path& path, Config& config) {
   credentials.key_file = ReadPathWithDefault(reader, "key_file", path, kKeyFileName);
   credentials.coordinator_ca_file =
       ReadPathWithDefault(reader, "coordinator_ca_file", path, kCoordinatorCaFileName);
-  config.thread_count = static_cast<uint32_t>(GetAvailableCpuCount());
+  config.thread_count = static_cast<uint32_t>(SelectBigCores(ListAllowedCores()).size());
   reader.ReadInteger("thread_count", config.thread_count, 1, kMaxThreadCount);
   reader.ReadInteger("busy_poll_microseconds", config.busy_poll_microseconds, 0, 1'000'000);
   reader.ReadInteger("memory_bytes", config.memory_bytes, kMinMemoryBytes, kMaxByteCount);

@@ -1,13 +1,17 @@
 """`--boards` of `codedlm plan`, `init` and `up`: the layout, its memory and its fault margin."""
 
+import re
+import subprocess
 import tomllib
 
 import pytest
 
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
+from load_tool.runner import run_workload
 from load_tool.station import get_binary_path, run_command
-from station_checks import needs_root, run_checked_traffic
+from load_tool.workload import parse_workload
+from station_checks import make_requests, needs_root, run_checked_traffic, run_checked_workload
 
 BOARD_MEMORY_BYTES = 3_820_000_000
 
@@ -117,6 +121,30 @@ def test_init_divides_the_memory_of_each_board(tmp_path):
 def test_coordinators_plan_with_a_lowered_device_memory(tmp_path):
     initialize_station(tmp_path, "--boards", 14, "--device-option", "memory_bytes=3e9")
     assert read_config(tmp_path, "coordinator", 0)["device_memory_bytes"] == 3_000_000_000
+
+
+@pytest.mark.parametrize(("token_count", "has_warning"), [(8192, False), (8193, True)])
+def test_plan_warns_about_a_request_beyond_the_context(token_count, has_warning):
+    command = [get_binary_path(), "plan", "--preset", "tiny", "--tokens", str(token_count)]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert ("the model's context has 8192 tokens" in result.stderr) == has_warning
+
+
+def test_station_admits_only_what_its_devices_really_hold(launch_station):
+    """The coordinators are configured for devices of 3.5 GB, and these have room for few blocks."""
+    layout = ("--devices", 4, "-k", 2, "-f", 1)
+    plan = run_plan("tiny", *layout, "--weight-bits", 4, "--device-memory-bytes", 1_000_000_000)
+    cache_megabytes = float(re.search(r"memory for cache shares +([\d.]+)", plan)[1])
+    memory_bytes = round((1000 - cache_megabytes + 0.8) * 1e6)
+    station = launch_station(*layout, "--device-option", f"memory_bytes={memory_bytes}")
+    status = station.replicas[0].fetch_json("/v1/status")
+    assert [device["memory_bytes"] for device in status["devices"]] == [memory_bytes] * 4
+    history = run_checked_workload(station, {"requests": make_requests(9, prompt_tokens=600)})
+    assert [client.outcome for client in history.clients] == ["completed"] * 9
+    workload = parse_workload({"requests": make_requests(1, prompt_tokens=2000)})
+    [client] = run_workload(workload, station).clients
+    assert client.outcome == "refused"
+    assert "the station's memory now allows one request" in client.error
 
 
 def test_fourteen_boards_answer_with_two_liars_a_dead_device_and_a_dead_coordinator(launch_station):

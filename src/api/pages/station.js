@@ -21,6 +21,7 @@ function createNodeCard(title, node, hasReason, ...details) {
   const readings = [
     node.temperature_celsius !== null && `${node.temperature_celsius.toFixed(0)} °C`,
     node.disk_free_bytes !== null && `${(node.disk_free_bytes / 1e9).toFixed(1)} GB free`,
+    node.link_mbit_per_s !== null && `${node.link_mbit_per_s} Mbit/s`,
   ];
   return createElement(
     "div",

@@ -61,7 +61,8 @@ BlockSizes ComputeBlockSizes(const model::ModelConfig& config, const coding::Cod
           .trimmed_metadata_bytes = layout.GetTrimmedSize()};
 }
 
-// Returns how many blocks a device holds, of which at most one for each session is a first block.
+}  // namespace
+
 uint64_t CountDeviceBlocks(const MemoryPlan& plan) {
   const uint64_t surplus_bytes =
       plan.session_capacity * (plan.first_block.share_bytes - plan.block.share_bytes);
@@ -69,8 +70,6 @@ uint64_t CountDeviceBlocks(const MemoryPlan& plan) {
       plan.device_cache_bytes / plan.first_block.share_bytes,
       SubtractSaturating(plan.device_cache_bytes, surplus_bytes) / plan.block.share_bytes);
 }
-
-}  // namespace
 
 uint32_t CountReservedBlocks(uint64_t token_count) {
   return static_cast<uint32_t>(token_count / model::kBlockPositions);

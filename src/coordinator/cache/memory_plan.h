@@ -67,6 +67,9 @@ struct MemoryPlan {
   Status CheckSessionFits(uint64_t token_count) const;
 };
 
+// Returns how many blocks a device holds, of which at most one for each session is a first block.
+uint64_t CountDeviceBlocks(const MemoryPlan& plan);
+
 // Returns the blocks that admission reserves for a session of up to `token_count` tokens.
 uint32_t CountReservedBlocks(uint64_t token_count);
 

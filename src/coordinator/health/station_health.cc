@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/link_monitor.h"
 #include "store/key_value_store.h"
 
 namespace codedlm::coordinator {
@@ -13,6 +14,9 @@ constexpr uint32_t kSlowSyncMicroseconds = 500'000;
 // A Raspberry Pi lowers its clock from this temperature on.
 constexpr int32_t kHighTemperatureMillicelsius = 80'000;
 constexpr uint32_t kRequiredLinkMbitPerSecond = 1000;
+// A restart of the switch takes a link down once or twice.
+constexpr uint32_t kFlappingDownCount = 3;
+constexpr uint32_t kHighErrorsPerMillionFrames = 1000;
 // Load delays the pings of all devices alike, so a slow link must also stand out from the median.
 constexpr Duration kSlowRoundTrip = std::chrono::milliseconds(20);
 constexpr int kSlowRoundTripRatio = 4;
@@ -37,6 +41,25 @@ class NodeReasons {
   size_t id_;
 };
 
+void CheckLinkReadings(const BoardReadings& board, const NodeReasons& node) {
+  if (board.link_mbit_per_second.value_or(UINT32_MAX) < kRequiredLinkMbitPerSecond) {
+    node.AddReason("link_slow",
+                   fmt::format("has a link of only {} Mbit/s", *board.link_mbit_per_second));
+  }
+  if (board.link_down_count >= kFlappingDownCount) {
+    node.AddReason("link_flapping",
+                   fmt::format("has lost its link {} times in {} minutes", *board.link_down_count,
+                               kLinkHistoryDuration.count()));
+  }
+  if (board.link_errors_per_million_frames >= kHighErrorsPerMillionFrames) {
+    node.AddReason("link_errors", fmt::format("receives {:.1f}% of its frames damaged",
+                                              *board.link_errors_per_million_frames / 1e4));
+  }
+  if (board.has_energy_efficient_ethernet) {
+    node.AddReason("link_power_saving", "uses Energy-Efficient Ethernet, which can lose frames");
+  }
+}
+
 void CheckBoardReadings(const BoardReadings& board, const NodeReasons& node) {
   const uint64_t free_bytes = board.disk_free_bytes.value_or(UINT64_MAX);
   if (free_bytes < kFullDiskBytes) {
@@ -53,10 +76,7 @@ void CheckBoardReadings(const BoardReadings& board, const NodeReasons& node) {
     node.AddReason("temperature_high",
                    fmt::format("is overheating at {} C", *board.temperature_millicelsius / 1000));
   }
-  if (board.link_mbit_per_second.value_or(UINT32_MAX) < kRequiredLinkMbitPerSecond) {
-    node.AddReason("link_slow",
-                   fmt::format("has a link of only {} Mbit/s", *board.link_mbit_per_second));
-  }
+  CheckLinkReadings(board, node);
 }
 
 void CheckCoordinatorState(const CoordinatorReport& report, const NodeReasons& node) {
@@ -83,6 +103,24 @@ void CheckDeviceState(const DeviceReport& report, uint32_t shard_count, const No
     node.AddReason("device_rebuilding",
                    fmt::format("is rebuilding: it has {} of {} shards and lacks {} cache blocks",
                                report.loaded_shard_count, shard_count, report.missing_block_count));
+  }
+}
+
+// Every device stores an equal share of the cache, so a small one limits the station.
+void CheckDeviceMemory(const StationStatus& status, StationHealth& health) {
+  std::vector<uint64_t> budgets;
+  for (const DeviceReport& device : status.devices) {
+    if (device.board.memory_bytes) budgets.push_back(*device.board.memory_bytes);
+  }
+  if (budgets.empty()) return;
+  std::ranges::sort(budgets);
+  const uint64_t median_bytes = budgets[(budgets.size() - 1) / 2];
+  for (size_t slot = 0; slot < status.devices.size(); ++slot) {
+    const uint64_t bytes = status.devices[slot].board.memory_bytes.value_or(median_bytes);
+    if (bytes >= median_bytes - median_bytes / 10) continue;
+    NodeReasons(health, "device", slot)
+        .AddReason("memory_low", fmt::format("can use only {} MB of memory, and most devices {} MB",
+                                             bytes / 1'000'000, median_bytes / 1'000'000));
   }
 }
 
@@ -223,6 +261,7 @@ void CheckNodes(const StationStatus& status, const std::string& station_reason,
     CheckBoardReadings(status.devices[slot].board, {health, "device", slot});
   }
   CheckRoundTrips(status, health);
+  CheckDeviceMemory(status, health);
 }
 
 // A coordinator without the store does not know the cluster version.

@@ -102,6 +102,21 @@ TEST_F(StationHealthTest, NamesEachReadingBeyondItsLimit) {
                 "link_delayed:device-5"});
 }
 
+TEST_F(StationHealthTest, NamesFaultyLinksAndSmallBoards) {
+  for (DeviceReport& device : status_.devices) device.board.memory_bytes = 4000;
+  status_.coordinators[1].board.link_down_count = 2;
+  status_.devices[1].board.link_errors_per_million_frames = 999;
+  status_.devices[3].board.memory_bytes = 3600;
+  status_.devices[4].board.memory_bytes = UINT64_MAX;
+  ExpectHealth(HealthLevel::kOk, {});
+  ++*status_.coordinators[1].board.link_down_count;
+  ++*status_.devices[1].board.link_errors_per_million_frames;
+  status_.devices[2].board.has_energy_efficient_ethernet = true;
+  --*status_.devices[3].board.memory_bytes;
+  ExpectHealth(HealthLevel::kDegraded, {"link_flapping:coordinator-1", "link_errors:device-1",
+                                        "link_power_saving:device-2", "memory_low:device-3"});
+}
+
 TEST_F(StationHealthTest, DelayOfAllPingsNamesNoDevice) {
   for (DeviceReport& device : status_.devices) device.round_trip = milliseconds(50);
   ExpectHealth(HealthLevel::kOk, {});

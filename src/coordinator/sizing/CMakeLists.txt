@@ -1,1 +1,1 @@
-codedlm_add_module(sizing DEPENDS codedlm_cache codedlm_rounds)
+codedlm_add_module(sizing DEPENDS codedlm_cache codedlm_protocol codedlm_rounds)

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "coordinator/rounds/weight_round.h"
+#include "protocol/frames.h"
 
 namespace codedlm::coordinator {
 
@@ -22,6 +23,8 @@ SpeedEstimate EstimateSpeed(const model::ModelConfig& config, const coding::Code
   }
   const double k = code.GetDataShardCount();
   const double owner_count = std::min(session_count, plan.coordinator_count);
+  // The devices read their shards once for each lane.
+  const double lane_count = std::min(session_count, protocol::kMergedLaneCount);
   const double owner_link_bytes = owner_count * board.link_bytes_per_second;
   // Each tile goes to a quorum, and the devices divide the tiles.
   const double work_fraction = static_cast<double>(code.GetQuorumSize(0)) / code.GetDeviceCount();
@@ -31,7 +34,7 @@ SpeedEstimate EstimateSpeed(const model::ModelConfig& config, const coding::Code
   }
   return {.compute_limit = board.multiply_adds_per_second / (work_fraction * weight_count / k),
           .memory_limit = board.memory_bytes_per_second / (work_fraction * plan.shard_bytes) *
-                          session_count / owner_count,
+                          session_count / lane_count,
           .unicast_request_limit = owner_link_bytes / (input_bytes * code.GetDeviceCount()),
           .multicast_request_limit = board.link_bytes_per_second / input_bytes,
           .reply_limit = owner_link_bytes / reply_bytes};

@@ -42,6 +42,18 @@ CoordinatorReport MakeReport(const proto::Heartbeat& heartbeat) {
   return report;
 }
 
+proto::HeartbeatCapacity EncodeCapacity(const RequestLogOptions& options,
+                                        std::span<const DeviceReport> devices) {
+  const uint32_t parity_count =
+      options.device_count - std::min(options.device_count, options.data_shard_count);
+  const CacheCapacity capacity = FitCapacityToDevices(options.capacity, devices, parity_count / 2);
+  proto::HeartbeatCapacity message;
+  message.set_block_count(capacity.block_count);
+  message.set_session_count(capacity.session_count);
+  message.set_max_request_token_count(capacity.max_request_token_count);
+  return message;
+}
+
 void ReadPlanningFields(const proto::Heartbeat& heartbeat, CoordinatorView& view) {
   view.can_assign = heartbeat.can_assign() && !heartbeat.is_assignment_blocked();
   view.mask_version = heartbeat.mask_version();
@@ -185,10 +197,7 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
   heartbeat.set_supports_idempotency_index(true);
   heartbeat.set_max_cluster_version(kMaxClusterVersion);
   heartbeat.set_differing_mask(differing_mask_);
-  proto::HeartbeatCapacity& capacity = *heartbeat.mutable_capacity();
-  capacity.set_block_count(options_.capacity.block_count);
-  capacity.set_session_count(options_.capacity.session_count);
-  capacity.set_max_request_token_count(options_.capacity.max_request_token_count);
+  *heartbeat.mutable_capacity() = EncodeCapacity(options_, generator_status_.devices);
   heartbeat.mutable_readers()->mutable_request_hashes()->Add(read_request_hashes_.begin(),
                                                              read_request_hashes_.end());
   return heartbeat;

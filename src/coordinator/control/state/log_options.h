@@ -8,25 +8,12 @@
 #include "base/event_loop.h"
 #include "base/failure_counts.h"
 #include "coordinator/cache/block_namer.h"
-#include "coordinator/cache/memory_plan.h"
+#include "coordinator/control/state/cache_capacity.h"
 #include "coordinator/control/state/crash_reports.h"
 #include "coordinator/control/state/records.h"
 #include "station/defaults/config_defaults.h"
 
 namespace codedlm::coordinator {
-
-// The limits of one coordinator's memory plan.
-struct CacheCapacity {
-  // For the whole station.
-  uint32_t block_count = UINT32_MAX;
-  uint32_t session_count = UINT32_MAX;
-  uint32_t max_request_token_count = UINT32_MAX;  // The prompt and the answer together.
-};
-
-inline CacheCapacity GetCacheCapacity(const MemoryPlan& plan) {
-  return {plan.block_capacity, plan.session_capacity,
-          static_cast<uint32_t>(plan.GetMaxSessionTokenCount())};
-}
 
 // The size limits never delete a delivered answer sooner, in case a proxy has yet to pass it on.
 inline constexpr Duration kMinRetentionPeriod = std::chrono::seconds(60);
