@@ -221,9 +221,14 @@ def test_a_browser_that_trusts_the_root_approves_a_board_with_one_click(network,
         page.get_by_role("button", name="Reinstate").click()
         network.wait_for_states()
 
-        network.cause_exclusion(devices[2], 2)
         spare = network.add_board("f" * 64).switch_on()
-        expect(page.locator("#admission")).to_contain_text(spare.serial)
+        page.get_by_role("button", name="Keep as a spare").click()
+        expect(page.locator("#reserve")).to_contain_text("Spares: 1, secured: 0")
+        page.get_by_role("button", name="Withdraw").click()
+        expect(page.get_by_label("Slot")).to_contain_text("Replaces board 2 (ready)")
+
+        network.cause_exclusion(devices[2], 2)
+        expect(page.get_by_label("Slot")).to_contain_text("Replaces board 2 (excluded)")
         assert page.evaluate("document.querySelector('main').scrollWidth <= innerWidth")
         questions = []
         page.once("dialog", lambda dialog: (questions.append(dialog.message), dialog.dismiss()))

@@ -51,6 +51,8 @@ def test_station_page_shows_an_exclusion_with_verifiable_evidence(page, launch_s
     wait_until(generate_until_plotted, "device 5 is excluded and the throughput is sampled")
     expect(page.locator("#devices .excluded h3")).to_have_text("Board 5")
     expect(page.locator("#exclusions code").first).to_contain_text("--device 5")
+    expect(page.locator("#actions li")).to_contain_text("the station excluded device 5")
+    expect(page.locator("#reserve")).to_contain_text("k = 1, 11 more boards may fail")
     answer_line = page.locator("#throughput polyline").first
     expect(answer_line).to_have_attribute("points", re.compile(r",(?!100\b)\d"))
     assert_no_horizontal_overflow(page)

@@ -72,9 +72,7 @@ function createApprovalForm(client, board, devices) {
     const expected = {expected_generation: generation, expected_state: state};
     await postAdmission(client, path, {device: id, reason: reason?.value, ...expected});
   };
-  const keepAsSpare = () => changeSpare(client, board, "POST");
-  const spareButton = createElement("button", {type: "button", className: "quiet", onclick: keepAsSpare}, "Keep as a spare");
-  const form = createForm(
+  return createForm(
     `Serial number ${board.serial}`,
     "Approve",
     submit,
@@ -84,8 +82,12 @@ function createApprovalForm(client, board, devices) {
     slot,
     reason,
   );
-  if (!reason) form.append(spareButton);
-  return form;
+}
+
+function createSpareButton(client, board) {
+  const onclick = () => changeSpare(client, board, "POST");
+  const ariaLabel = `Keep as a spare: ${board.serial}`;
+  return createElement("button", {className: "quiet", ariaLabel, onclick}, "Keep as a spare");
 }
 
 function createSpareForm(client, spare) {
@@ -116,6 +118,7 @@ function showBoards(client, {nodes, pending, spares = []}) {
     addHeading("Pending boards");
     board.hasDuplicateSerial = pending.filter(({serial}) => serial === board.serial).length > 1;
     addElement([board, devices], () => createApprovalForm(client, board, devices));
+    if (board.excluded_from_device === null) addElement(board.id, () => createSpareButton(client, board));
   }
   for (const spare of spares) {
     addHeading("Spares");
