@@ -98,6 +98,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [fourteen-boards](fourteen-boards.md): the layout of a station on 14 boards
 - [station-recovery](station-recovery.md): two broken coordinators, new addresses, and the rollback of an update
 - [enrollment](enrollment.md): one image and one approval
+- [attrition](attrition.md): spares, probation and re-encoding without a technician
 - [station-spec](station-spec.md): one versioned configuration in the store, which boards pull
 - [conditional-commands](conditional-commands.md): administrative writes that name a revision
 - [member-revocations](member-revocations.md): revocations without clocks that replicate first, and ordinary member lists
