@@ -5,3 +5,7 @@ codedlm_add_module(base
   DEPENDS codedlm::fmt codedlm::spdlog nlohmann_json::nlohmann_json OpenSSL::Crypto
           Threads::Threads)
 set_property(SOURCE version.cc PROPERTY COMPILE_DEFINITIONS CODEDLM_VERSION="${PROJECT_VERSION}")
+# A sanitizer must see every allocation.
+if(CODEDLM_SANITIZERS)
+  set_property(SOURCE aligned_allocation.cc aligned_allocation_test.cc PROPERTY HEADER_FILE_ONLY ON)
+endif()
