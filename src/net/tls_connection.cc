@@ -23,8 +23,6 @@ constexpr int kMaxConsecutiveWrites = 16;
 constexpr int kNotSentLowWaterBytes = 128 << 10;
 constexpr int kMinRetransmissionTimeoutOption = 45;  // TCP_RTO_MIN_US
 constexpr int kMaxAcknowledgementDelayOption = 46;   // TCP_DELACK_MAX_US
-constexpr uint64_t kReadsPerAcknowledgementMode = 8;
-constexpr uint64_t kQuickReadsAfterPadding = 2048;
 constexpr size_t kShortRecordBytes = 1024;
 constexpr auto kRateWindow = std::chrono::milliseconds(100);
 constexpr uint32_t kRateWindowsPerSecond = std::chrono::seconds(1) / kRateWindow;
@@ -122,17 +120,7 @@ void TlsConnection::HandleSocketEvent(bool is_readable, bool is_writable) {
   if (is_readable && IsOpen()) ReadInput();
 }
 
-// Linux acknowledges the short last segment of each frame from within recv, unless the connection
-// is marked as interactive. It clears that mark whenever a delayed acknowledgement is due. Padding
-// means that the peer loses packets, which it notices sooner if acknowledgements are not delayed.
-void TlsConnection::SelectAcknowledgementMode() {
-  if (!prober_ || ++read_count_ % kReadsPerAcknowledgementMode != 0) return;
-  const int is_quick = read_count_ < quick_acknowledgement_end_;
-  setsockopt(socket_.GetDescriptor(), IPPROTO_TCP, TCP_QUICKACK, &is_quick, sizeof(is_quick));
-}
-
 void TlsConnection::ReadInput() {
-  SelectAcknowledgementMode();
   const size_t offset = input_.size();  // Less than a record.
   if (offset > 0) std::memmove(input_buffer_.data(), input_.data(), offset);
   const ssize_t byte_count =
@@ -182,10 +170,7 @@ void TlsConnection::DecodeFrame() {
   std::optional<Frame>& frame = *result;
   if (!frame) return;
   ++window_frame_count_;
-  if (frame->payload->empty() && frame->header == limits_.padding_header) {
-    quick_acknowledgement_end_ = read_count_ + kQuickReadsAfterPadding;
-    return;
-  }
+  if (frame->payload->empty() && frame->header == limits_.padding_header) return;
   observer_->OnFrame(*this, std::move(*frame));
 }
 

@@ -55,7 +55,6 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void CheckHandshakeTimeout();
   void HandleSocketEvent(bool is_readable, bool is_writable);
   void ReadInput();
-  void SelectAcknowledgementMode();
   void ProcessInput();
   // Both return false if they need more input, or have closed the connection.
   bool DecryptRecord();
@@ -90,9 +89,6 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   TimePoint rate_window_start_;
   uint32_t window_frame_count_ = 0;
   uint32_t window_short_record_count_ = 0;
-
-  uint64_t read_count_ = 0;
-  uint64_t quick_acknowledgement_end_ = 0;  // A value of read_count_.
 
   std::deque<Frame> queue_;
   size_t front_offset_ = 0;  // The bytes of queue_.front() that are encrypted.
