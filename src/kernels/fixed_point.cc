@@ -69,18 +69,6 @@ uint64_t ComputeSquareRoot(uint64_t value) {
   return root;
 }
 
-// Returns the sine of phase / 2^32 turns, in units of 2^-16.
-int32_t ComputeSine(uint32_t phase) {
-  const int64_t half_turn_phase = phase & 0x7fffffffU;
-  const int64_t x = std::min(half_turn_phase, (int64_t{1} << 31) - half_turn_phase);
-  const int64_t square = (x * x) >> 30;
-  int64_t value = 85274807 - ((square * 4641343) >> 30);
-  value = 693514909 - ((square * value) >> 30);
-  value = 1686623270 - ((square * value) >> 30);
-  const auto magnitude = static_cast<int32_t>(ShiftRounding(x * value, 44));
-  return (phase >> 31) != 0 ? -magnitude : magnitude;
-}
-
 // Two butterfly passes with half the loads and stores, for a size that is a multiple of 4. The last
 // four parameters are the quarters of the output.
 template <size_t kBytes>
@@ -292,8 +280,8 @@ void ComputeRopeFactors(std::span<const uint64_t> frequencies, uint32_t position
                         std::span<int32_t> factors) {
   for (size_t i = 0; i < frequencies.size(); ++i) {
     const auto phase = static_cast<uint32_t>((frequencies[i] * position) >> 32);
-    factors[i] = ComputeSine(phase + (1U << 30));
-    factors[frequencies.size() + i] = ComputeSine(phase);
+    factors[i] = ComputeSine(phase + kQuarterTurn, kNarrowFractionBits);
+    factors[frequencies.size() + i] = ComputeSine(phase, kNarrowFractionBits);
   }
 }
 

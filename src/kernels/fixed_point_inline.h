@@ -31,4 +31,18 @@ inline int64_t ShiftRounding(int64_t value, int shift) {
   return (value + ((int64_t{1} << shift) >> 1)) >> shift;
 }
 
+inline constexpr uint32_t kQuarterTurn = 1U << 30;
+
+// Returns the sine of phase / 2^32 turns, in units of 2^-fraction_bits.
+inline int32_t ComputeSine(uint32_t phase, int fraction_bits) {
+  const int64_t half_turn_phase = phase & 0x7fffffffU;
+  const int64_t x = std::min(half_turn_phase, (int64_t{1} << 31) - half_turn_phase);
+  const int64_t square = (x * x) >> 30;
+  int64_t value = 85274807 - ((square * 4641343) >> 30);
+  value = 693514909 - ((square * value) >> 30);
+  value = 1686623270 - ((square * value) >> 30);
+  const auto magnitude = static_cast<int32_t>(ShiftRounding(x * value, 60 - fraction_bits));
+  return (phase >> 31) != 0 ? -magnitude : magnitude;
+}
+
 }  // namespace codedlm::kernels

@@ -19,6 +19,17 @@ struct WeightTotals {
   uint32_t folded_maximum = 0;
 };
 
+// Returns the largest sum.
+int32_t AddBiasLogits(const AttentionRow& row) {
+  const std::span logits = row.scores.first(row.position_count);
+  RunVectorized([logits, addends = row.bias_logits] {
+    for (size_t i = 0; i < logits.size(); ++i) {
+      logits[i] = std::clamp(logits[i] + addends[i], -kMaxBiasedLogit, kMaxBiasedLogit);
+    }
+  });
+  return FindMaximum(logits);
+}
+
 // Applies the key and query steps, giving base-2 logits in units of 2^-kLogitFractionBits, and
 // returns the largest. The products fit 32 bits: 127^2 * 256 * 15^2 < 2^30.
 int32_t ApplyScoreSteps(const AttentionRow& row) {
@@ -42,7 +53,7 @@ int32_t ApplyScoreSteps(const AttentionRow& row) {
     ForEachLane(maxima, [&](int32_t logit) { max_logit = std::max(max_logit, logit); });
   });
   std::ranges::fill(row.scores.subspan(row.position_count), kMaskedScore);
-  return max_logit;
+  return row.bias_logits.empty() ? max_logit : AddBiasLogits(row);
 }
 
 // Sums up to 2^17 values below 2^30 in 32-bit lanes.

@@ -15,6 +15,8 @@ inline constexpr uint32_t kMaxAttentionWeightSum = 1U << 23;
 
 // Attention logits have base 2, and are in units of 2^-kLogitFractionBits.
 inline constexpr int kLogitFractionBits = 10;
+// Bounds the magnitude of a result of KeyBiasLogits, and of its sum with a logit.
+inline constexpr int32_t kMaxBiasedLogit = 1 << 28;
 
 // Returns the right shift from a score times both step mantissas to a logit, for a key whose step
 // code has the exponent 0.
@@ -46,6 +48,7 @@ struct AttentionRow {
   // scalar loop tails.
   size_t position_count = 0;
   std::span<NarrowBlockSummary> narrow_blocks;
+  std::span<const int32_t> bias_logits;  // Empty, or from KeyBiasLogits for each score.
 };
 
 // Writes the weights p, with the value steps folded in. With those of the narrow blocks they sum to

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "kernels/attention.h"
 #include "kernels/checksum.h"
+#include "kernels/fixed_point_key_bias.h"
 #include "kernels/fixed_point_softmax.h"
 #include "kernels/matrix_multiply.h"
 #include "kernels/narrow_attention.h"
@@ -214,6 +215,40 @@ void RunNarrowAttention(KernelTrial& trial) {
   }
 }
 
+void RunKeyBias(KernelTrial& trial) {
+  constexpr uint8_t kQueryStep = 125;
+  KeyBiasLogits key_bias;
+  const auto bias = trial.DrawValues<int32_t>(kTestHeadSize, 15);
+  key_bias.Assign(bias, trial.DrawValues<uint64_t>(kTestHeadSize / 2, 62));
+  std::vector<BlockVector<int32_t>> logits(1);
+  key_bias.ComputeLogits(trial.DrawValues<int32_t>(kTestHeadSize, 15), 1237, 3, logits[0]);
+  trial.AddOutput(logits);
+
+  const NarrowTestBlock block = DrawNarrowBlock(trial);
+  std::vector<NarrowQuery> queries(1);
+  queries[0].Assign(trial.DrawValues<int8_t>(kTestHeadSize, 8), kQueryStep);
+  auto byte_scores = trial.DrawValues<int32_t>(kTilePositions, 16);
+  std::vector<BlockVector<int32_t>> scores(1);
+  std::ranges::copy(byte_scores, scores[0].begin());
+  std::vector<BlockVector<int16_t>> relative_weights(1);
+  NarrowBlockSummary summary;
+  WeighNarrowBlock(block.steps, kTestHeadSize, queries, scores, relative_weights, &summary, 1,
+                   logits);
+  trial.AddOutput(relative_weights);
+  const auto steps = trial.DrawValues<uint8_t>(kTilePositions, 4);
+  std::vector<uint16_t> weights(kTilePositions);
+  trial.AddOutput(ComputeAttentionWeights(
+      {byte_scores, steps, steps, kQueryStep, kTilePositions, {&summary, 1}, logits[0]}, weights));
+  trial.AddOutput(weights);
+}
+
+void RunBlockQuantization(KernelTrial& trial) {
+  const auto values = trial.DrawValues<int32_t>(kTestVectorSize, 28);
+  std::vector<int8_t> quantized(values.size());
+  DivideActivations(values, ChooseActivationStep(values, 55), quantized);
+  trial.AddOutput(quantized);
+}
+
 void RunMatrixProducts(KernelTrial& trial) {
   constexpr size_t kRowCount = 2 * kPanelRows + 3;
   constexpr size_t kColumnCount = 136;
@@ -244,7 +279,7 @@ struct KnownAnswer {
   uint64_t expected_checksum;  // Recorded with InstructionSet::kScalar.
 };
 
-constexpr std::array<KnownAnswer, 11> kKnownAnswers = {{
+constexpr std::array<KnownAnswer, 13> kKnownAnswers = {{
     {"rescaling", RunRescaling, 0x64926f281d3e5856},
     {"normalization", RunNormalization, 0x823393c37c8dd889},
     {"gated unit", RunGatedUnit, 0x11fc5c4e2dcd1813},
@@ -255,6 +290,8 @@ constexpr std::array<KnownAnswer, 11> kKnownAnswers = {{
     {"attention products", RunAttentionProducts, 0xf0f5329ce47e5637},
     {"narrowing", RunNarrowing, 0xfe78a2699d21e034},
     {"narrow attention", RunNarrowAttention, 0x7341e09cd81ff13b},
+    {"key bias", RunKeyBias, 0x32c8386f751a1e7d},
+    {"block quantization", RunBlockQuantization, 0x65c3b916117896b0},
     {"matrix products", RunMatrixProducts, 0x2b56a7c592a4254f},
 }};
 

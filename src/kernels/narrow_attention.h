@@ -59,11 +59,13 @@ uint32_t ComputeNarrowScores(const NarrowTileRead& keys, std::span<const NarrowQ
 void PrefetchNarrowSteps(const NarrowSteps& steps, size_t head_size);
 
 // The softmax within the block. It writes exponentials times value scales to `relative_weights`,
-// and summaries[query * summary_stride]. `scores` is used as scratch memory.
+// and summaries[query * summary_stride]. `scores` is used as scratch memory. `bias_logits` is
+// empty, or from KeyBiasLogits.
 void WeighNarrowBlock(const NarrowSteps& steps, size_t head_size,
                       std::span<const NarrowQuery> queries, std::span<BlockVector<int32_t>> scores,
                       std::span<BlockVector<int16_t>> relative_weights,
-                      NarrowBlockSummary* summaries, size_t summary_stride);
+                      NarrowBlockSummary* summaries, size_t summary_stride,
+                      std::span<const BlockVector<int32_t>> bias_logits = {});
 
 // Applies the shifts that ComputeAttentionWeights wrote to the summaries.
 void RoundNarrowWeights(std::span<const BlockVector<int16_t>> relative_weights,

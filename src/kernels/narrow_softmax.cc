@@ -75,6 +75,28 @@ class BlockWeigher {
             static_cast<int16_t>((summary.level << kLogitFractionBits) - max_logit)};
   }
 
+  // Follows ScaleScores. Replaces each score by twice its logit, so that a factor of 1/2, which
+  // fits 16 bits, gives exact distances.
+  void AddBiasLogits(const NarrowQuery& query, const BlockVector<int32_t>& bias_logits,
+                     BlockVector<int32_t>& scores, Distances& distances,
+                     NarrowBlockSummary& summary) const {
+    const int32_t mean_logit = ComputeMeanLogit(query);
+    const int32_t mantissa = 8 + (query.step & 7);
+    const int32_t shift = std::min(distances.shift + kScaleExpansionBits, 31);
+    int32_t max_logit = -kMaxBiasedLogit;
+    for (size_t i = 0; i < kTilePositions; ++i) {
+      // Unsigned, because the scores of a damaged block can overflow.
+      const auto product = static_cast<int32_t>(static_cast<uint32_t>(scores[i]) * mantissa);
+      const int32_t logit = std::clamp(mean_logit + (product >> shift) + bias_logits[i],
+                                       -kMaxBiasedLogit, kMaxBiasedLogit);
+      scores[i] = 2 * logit;
+      max_logit = std::max(max_logit, logit);
+    }
+    summary.level = (max_logit >> kLogitFractionBits) + 1;
+    distances = {2 * max_logit, 0, 1 << 14,
+                 static_cast<int16_t>((summary.level << kLogitFractionBits) - max_logit)};
+  }
+
   void ComputeWeights(const Distances& distances, const BlockVector<int32_t>& scores,
                       BlockVector<int16_t>& weights, NarrowBlockSummary& summary) const {
     const I max_score = BroadcastLane<I>(distances.max_score);
@@ -130,7 +152,8 @@ void PrefetchNarrowSteps(const NarrowSteps& steps, size_t head_size) {
 void WeighNarrowBlock(const NarrowSteps& steps, size_t head_size,
                       std::span<const NarrowQuery> queries, std::span<BlockVector<int32_t>> scores,
                       std::span<BlockVector<int16_t>> relative_weights,
-                      NarrowBlockSummary* summaries, size_t summary_stride) {
+                      NarrowBlockSummary* summaries, size_t summary_stride,
+                      std::span<const BlockVector<int32_t>> bias_logits) {
   CODEDLM_CHECK(scores.size() == queries.size() && relative_weights.size() == queries.size());
   RunWithVectorWidth([=, &steps]<size_t kBytes>(VectorWidth<kBytes>) {
     // Separate loops over a group of queries overlap the latencies of their reductions.
@@ -142,6 +165,10 @@ void WeighNarrowBlock(const NarrowSteps& steps, size_t head_size,
       for (size_t i = begin; i < end; ++i) {
         distances[i - begin] =
             weigher.ScaleScores(queries[i], scores[i], summaries[i * summary_stride]);
+      }
+      for (size_t i = begin; i < std::min(end, bias_logits.size()); ++i) {
+        weigher.AddBiasLogits(queries[i], bias_logits[i], scores[i], distances[i - begin],
+                              summaries[i * summary_stride]);
       }
       for (size_t i = begin; i < end; ++i) {
         weigher.ComputeWeights(distances[i - begin], scores[i], relative_weights[i],

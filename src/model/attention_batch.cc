@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "kernels/attention.h"
 #include "model/kv_checksum.h"
@@ -15,8 +16,10 @@ namespace {
 constexpr size_t kQueriesPerTask = 20;
 
 // Applies the optional RMSNorm, RoPE and the rotation to a query or key, and quantizes it.
+// `before_rope` may be null.
 uint8_t QuantizeRotatedHead(std::span<int32_t> head, const ScaledVector& norm, uint32_t epsilon,
-                            std::span<const int32_t> rope_factors, std::span<int8_t> output) {
+                            std::span<const int32_t> rope_factors, std::span<int8_t> output,
+                            int32_t* before_rope = nullptr) {
   alignas(64) std::array<int64_t, kernels::kMaxHeadSize> wide_storage;
   alignas(64) std::array<int32_t, kernels::kMaxHeadSize> narrow_storage;
   const std::span wide(wide_storage.data(), head.size());
@@ -27,6 +30,7 @@ uint8_t QuantizeRotatedHead(std::span<int32_t> head, const ScaledVector& norm, u
     kernels::RescaleToNarrow(narrow, norm.mantissas, scale.MultiplyByPowerOfTwo(norm.exponent),
                              head);
   }
+  if (before_rope != nullptr) std::ranges::copy(head, before_rope);
   kernels::ApplyRope(head, rope_factors, wide);
   const int shift = kernels::RotateVector(wide, head, narrow);
   return kernels::QuantizeHead(head, shift - kernels::kWideFractionBits, output);
@@ -58,15 +62,22 @@ void AttentionBatch::SetPositions(std::span<const uint32_t> positions) {
   }
 }
 
+void AttentionBatch::BeginLayer(const LayerParameters& layer) {
+  const bool has_bias = std::ranges::any_of(layer.separate_key_bias, std::identity());
+  key_bias_ = has_bias ? layer.separate_key_bias : std::span<const int32_t>();
+  plain_queries_.resize(has_bias ? queries_.size() : 0);
+}
+
 void AttentionBatch::QuantizeHeads(size_t row, const LayerParameters& layer,
                                    std::span<int32_t> qkv) {
   const size_t head_size = config_.head_size;
   const std::span factors(&rope_factors_[row * head_size], head_size);
   for (size_t head = 0; head < config_.head_count; ++head) {
     const size_t index = row * config_.head_count + head;
-    query_steps_[index] = QuantizeRotatedHead(qkv.subspan(head * head_size, head_size),
-                                              layer.query_norm, config_.norm_epsilon, factors,
-                                              {&queries_[index * head_size], head_size});
+    query_steps_[index] = QuantizeRotatedHead(
+        qkv.subspan(head * head_size, head_size), layer.query_norm, config_.norm_epsilon, factors,
+        {&queries_[index * head_size], head_size},
+        key_bias_.empty() ? nullptr : &plain_queries_[index * head_size]);
   }
   const std::span keys = qkv.subspan(config_.GetQuerySize());
   const std::span values = keys.subspan(config_.GetKeySize());
@@ -166,11 +177,16 @@ void AttentionBatch::AttendKvHead(const AttentionRequest& request, size_t kv_hea
 
 void AttentionBatch::RunTask(const AttentionTask& task) {
   const size_t first_head = task.request->first_row * config_.head_count;
-  RunAttentionTask(config_, task,
-                   {.queries = &queries_[first_head * config_.head_size],
-                    .query_steps = &query_steps_[first_head],
-                    .value_sums = &value_sums_[first_head * config_.head_size],
-                    .sum_scales = &sum_scales_[first_head]});
+  RunAttentionTask(
+      config_, task,
+      {.queries = &queries_[first_head * config_.head_size],
+       .query_steps = &query_steps_[first_head],
+       .value_sums = &value_sums_[first_head * config_.head_size],
+       .sum_scales = &sum_scales_[first_head],
+       .key_bias = key_bias_,
+       .rope_frequencies = parameters_.rope_frequencies,
+       .plain_queries =
+           key_bias_.empty() ? nullptr : &plain_queries_[first_head * config_.head_size]});
 }
 
 void AttentionBatch::AddValueSums(size_t first_row, std::span<const int32_t> sums) {

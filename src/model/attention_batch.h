@@ -24,6 +24,8 @@ class AttentionBatch {
 
   // Starts a pass whose row r is at positions[r].
   void SetPositions(std::span<const uint32_t> positions);
+  // Precedes the layer's QuantizeHeads. `layer` must outlive the layer's attention.
+  void BeginLayer(const LayerParameters& layer);
   // Quantizes a row's queries, keys and values from the narrow QKV output, which it overwrites.
   void QuantizeHeads(size_t row, const LayerParameters& layer, std::span<int32_t> qkv);
   std::span<const int8_t> GetQueries(size_t first_row, size_t row_count) const;
@@ -42,8 +44,8 @@ class AttentionBatch {
   // What SetPositions, QuantizeHeads and Attend have written, in that order.
   ByteView ViewRopeFactors() const { return ViewBytes(rope_factors_); }
   void ListHeadMemory(std::vector<ByteView>& ranges) const {
-    ranges.insert(ranges.end(),
-                  {ViewBytes(queries_), query_steps_, ViewBytes(cache_entries_), cache_steps_});
+    ranges.insert(ranges.end(), {ViewBytes(queries_), query_steps_, ViewBytes(cache_entries_),
+                                 cache_steps_, ViewBytes(plain_queries_)});
   }
   void ListValueSumMemory(std::vector<ByteView>& ranges) const {
     ranges.insert(ranges.end(), {ViewBytes(value_sums_), ViewBytes(sum_scales_)});
@@ -68,6 +70,9 @@ class AttentionBatch {
   Bytes cache_steps_;                       // [row][KV head][key, value]
   Buffer<int32_t> value_sums_;              // [row][head][head_size]
   std::vector<kernels::Scale> sum_scales_;  // [row][head]
+  // Both are empty unless the layer has a separate key bias other than zeros.
+  std::span<const int32_t> key_bias_;
+  Buffer<int32_t> plain_queries_;  // [row][head][head_size], before RoPE.
   std::vector<AttentionTask> tasks_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "kernels/attention.h"
+#include "kernels/fixed_point_key_bias.h"
 #include "kernels/fixed_point_softmax.h"
 #include "kernels/narrow_attention.h"
 #include "model/kv_checksum.h"
@@ -54,6 +55,11 @@ struct AttentionScratch {
   Buffer<kernels::NarrowBlockSummary> summaries;           // [query][narrow block]
   Buffer<kernels::NarrowWeights> block_weights;            // [query]
   std::vector<uint32_t> narrow_weight_sums;                // [query]
+
+  kernels::KeyBiasLogits key_bias;
+  // Both are empty if `key_bias` is.
+  Buffer<int32_t> byte_bias_logits;                         // [position]
+  Buffer<kernels::BlockVector<int32_t>> block_bias_logits;  // [query]
 };
 
 // Returns the narrow form of a block that the request's own rows have filled.
@@ -86,6 +92,7 @@ class HeadAttention {
   void Run() {
     ListBlocks();
     GatherSteps();
+    PrepareKeyBias();
     ComputeByteScores();
     WeighNarrowBlocks();
     for (size_t query = 0; query < query_count_; ++query) ComputeWeights(query);
@@ -167,6 +174,38 @@ class HeadAttention {
     }
   }
 
+  void PrepareKeyBias() {
+    const std::span bias = heads_.key_bias;
+    scratch_.key_bias.Assign(
+        bias.empty() ? bias : bias.subspan(task_.kv_head * head_size_, head_size_),
+        heads_.rope_frequencies);
+    const bool has_bias = !scratch_.key_bias.IsEmpty();
+    scratch_.byte_bias_logits.resize(has_bias ? scratch_.key_steps.size() : 0);
+    scratch_.block_bias_logits.resize(has_bias ? query_count_ : 0);
+  }
+
+  void ComputeBiasLogits(size_t query, size_t block_index, int32_t* logits) const {
+    scratch_.key_bias.ComputeLogits(
+        {&heads_.plain_queries[GetHeadIndex(query) * head_size_], head_size_},
+        request_.first_position + task_.row_offset + query / group_size_, block_index,
+        std::span<int32_t, kBlockPositions>(logits, kBlockPositions));
+  }
+
+  std::span<const int32_t> ComputeByteBiasLogits(size_t query) {
+    if (scratch_.key_bias.IsEmpty()) return {};
+    const std::span blocks(scratch_.byte_blocks.views);
+    size_t remote_offset = 0;
+    size_t resident_offset = scratch_.byte_blocks.CountRemotePositions();
+    for (size_t i = 0; i < blocks.size(); ++i) {
+      size_t& offset = blocks[i].values == nullptr ? remote_offset : resident_offset;
+      // Any narrow blocks follow block 0.
+      ComputeBiasLogits(query, i == 0 ? 0 : i + GetNarrowCount(),
+                        &scratch_.byte_bias_logits[offset]);
+      offset += kBlockPositions;
+    }
+    return scratch_.byte_bias_logits;
+  }
+
   void ComputeByteScores() {
     BlockList& blocks = scratch_.byte_blocks;
     const size_t stride = scratch_.key_steps.size();
@@ -215,9 +254,12 @@ class HeadAttention {
                                          scratch_.narrow_queries, scratch_.block_scores);
         ++tile;
       }
+      for (size_t query = 0; query < scratch_.block_bias_logits.size(); ++query) {
+        ComputeBiasLogits(query, 1 + block, scratch_.block_bias_logits[query].data());
+      }
       kernels::WeighNarrowBlock(steps, head_size_, scratch_.narrow_queries, scratch_.block_scores,
                                 GetRelativeWeights(block), &scratch_.summaries[block],
-                                blocks.views.size());
+                                blocks.views.size(), scratch_.block_bias_logits);
     }
   }
 
@@ -248,7 +290,8 @@ class HeadAttention {
          .query_step = heads_.query_steps[GetHeadIndex(query)],
          .position_count = CountBytePositions(query / group_size_),
          .narrow_blocks =
-             std::span(scratch_.summaries).subspan(query * GetNarrowCount(), GetNarrowCount())},
+             std::span(scratch_.summaries).subspan(query * GetNarrowCount(), GetNarrowCount()),
+         .bias_logits = ComputeByteBiasLogits(query)},
         weights);
     std::copy_n(weights.data(), remote_count,
                 request_.remote_weights.data() + GetRemoteOffset(query));

@@ -34,6 +34,10 @@ struct AttentionHeads {
   const uint8_t* query_steps;  // [row][head]
   int32_t* value_sums;         // [row][head][head_size]
   kernels::Scale* sum_scales;  // [row][head]
+  // For KeyBiasLogits. `key_bias` is empty, or [KV head][head_size].
+  std::span<const int32_t> key_bias;
+  std::span<const uint64_t> rope_frequencies;
+  const int32_t* plain_queries;  // [row][head][head_size]
 };
 
 // Writes the task's part of the outputs and of the remote weights. The value sums lack p V over the

@@ -224,6 +224,7 @@ void ForwardPass::Graph::CompleteLinear(std::span<const int32_t> result, size_t 
   const MatrixKind kind = config_.GetMatrixKind(matrix_index);
   if (kind == MatrixKind::kQueryKeyValue) {
     stage_ = Stage::kAttention;
+    attention_.BeginLayer(parameters_.layers[GetLayer()]);
   } else if (kind == MatrixKind::kLanguageModelHead) {
     stage_ = Stage::kDone;
   } else {

@@ -6,6 +6,7 @@
 
 #include "kernels/instruction_set.h"
 #include "kernels/matrix_multiply.h"
+#include "model/default_precision.h"
 #include "model/kv_checksum.h"
 #include "model/model_fixture.h"
 #include "sampling/sampler.h"
@@ -186,6 +187,35 @@ TEST_F(ForwardPassTest, InstructionSetAndThreadCountHaveNoEffect) {
     EXPECT_EQ(Driver(model_, pool).ComputeLogits(tokens_, 0, cache_), expected_);
   }
   kernels::SelectInstructionSet(initial_instruction_set);
+}
+
+TEST_F(ForwardPassTest, SeparateKeyBiasDoesNotDependOnChunksOrRemoteBlocks) {
+  ModelConfig config = kIrregularConfig;
+  config.arithmetic_version = 2;
+  config.feed_forward_block_size = 32;
+  Driver driver(CreateModel(config), GetPool());
+  const Logits expected = driver.ComputeLogits(tokens_, 0, cache_);
+  for (const std::vector<size_t>& blocks : {std::vector<size_t>{}, {1}, {0, 2}}) {
+    driver.SetRemoteBlocks(blocks);
+    EXPECT_EQ(driver.ComputeLogits(tokens_, 195, cache_), expected);
+  }
+}
+
+TEST_F(ForwardPassTest, StageMemoryCoversTheQueriesOfASeparateKeyBias) {
+  const auto count_stage_bytes = [&](uint32_t version) {
+    ModelConfig config = kIrregularConfig;
+    SetArithmeticVersion(version, config);
+    Driver driver(CreateModel(config), GetPool());
+    driver.GetPass().Start(std::vector<Chunk>{{std::span(tokens_).first(1), 0}});
+    driver.RunLinear();
+    std::vector<ByteView> ranges;
+    driver.GetPass().ListStageMemory(ranges);
+    size_t byte_count = 0;
+    for (const ByteView range : ranges) byte_count += range.size();
+    return byte_count;
+  };
+  EXPECT_EQ(count_stage_bytes(2) - count_stage_bytes(1),
+            kIrregularConfig.GetQuerySize() * sizeof(int32_t));
 }
 
 TEST_F(ForwardPassTest, AttentionMarksOnlyTheDamagedResidentBlock) {

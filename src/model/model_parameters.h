@@ -18,6 +18,9 @@ struct LayerParameters {
   ScaledVector key_norm;           // [head_size] with has_qk_norm, otherwise empty.
   // [QKV row] in units of 2^-16 with has_qkv_bias, otherwise empty.
   std::vector<int32_t> qkv_bias;
+  // [KV head][head_size] in units of 2^-16 with has_qkv_bias in version 2, otherwise empty. It adds
+  // to the attention logits directly, and not to the stored keys.
+  std::vector<int32_t> separate_key_bias;
 };
 
 // The small tensors of a model. docs/reference/arithmetic.md defines their use.

@@ -30,6 +30,9 @@ Status VisitParameters(const ModelConfig& config, Parameters& parameters, const 
     if (config.has_qkv_bias) {
       visit_tensor(prefix + "qkv_bias", config.GetMatrixShape(0).row_count, layer.qkv_bias);
     }
+    if (config.has_qkv_bias && config.arithmetic_version >= 2) {
+      visit_tensor(prefix + "separate_key_bias", config.GetKeySize(), layer.separate_key_bias);
+    }
   }
   for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {
     visit_tensor(fmt::format("row_scales.{}", index), config.GetMatrixShape(index).row_count,

@@ -121,6 +121,19 @@ LayerParameters DrawLayerParameters(const ModelConfig& config, SplitMix64& rando
   return layer;
 }
 
+// Only layer 0 has one, in a fast and a slow RoPE pair of every second KV head.
+std::vector<int32_t> DrawSeparateKeyBias(const ModelConfig& config, uint32_t layer,
+                                         SplitMix64& random) {
+  constexpr int32_t kLimit = 1 << 18;
+  std::vector<int32_t> bias(config.GetKeySize());
+  for (size_t first = 0; layer == 0 && first < bias.size(); first += size_t{2} * config.head_size) {
+    for (const size_t channel : {1U, config.head_size - 1}) {
+      bias[first + channel] = static_cast<int32_t>(random.DrawBelow(2 * kLimit + 1)) - kLimit;
+    }
+  }
+  return bias;
+}
+
 ModelParameters DrawParameters(const ModelConfig& config, uint64_t seed) {
   SplitMix64 random(seed);
   ModelParameters parameters;
@@ -129,6 +142,9 @@ ModelParameters DrawParameters(const ModelConfig& config, uint64_t seed) {
   parameters.rope_frequencies = MakeRopeFrequencies(config.head_size);
   for (uint32_t layer = 0; layer < config.layer_count; ++layer) {
     parameters.layers.push_back(DrawLayerParameters(config, random));
+    if (config.has_qkv_bias && config.arithmetic_version >= 2) {
+      parameters.layers.back().separate_key_bias = DrawSeparateKeyBias(config, layer, random);
+    }
   }
   parameters.final_norm = DrawScaledVector({{config.hidden_size, 1}}, random);
   for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {

@@ -78,7 +78,7 @@ def write_random_model(directory, seed, weight_bits, has_extras, exponent_spread
 
     if version == 2:
         config["arithmetic_version"] = 2
-        config["has_narrow_cache"] = True
+        config["has_narrow_cache"] = weight_bits != 8
         config["feed_forward_total_size"] = config.pop("feed_forward_size")
         # With 96, the last block has more rotation passes than the others.
         config["feed_forward_block_size"] = 96 if has_extras else 32
@@ -107,6 +107,11 @@ def write_random_model(directory, seed, weight_bits, has_extras, exponent_spread
             bias_limit = 2 ** min(16 + exponent_spread, 31)
             bias = generator.integers(-bias_limit, bias_limit, 480, np.int32)
             sections[f"layer.{layer}.qkv_bias"] = bias.tobytes()
+            if version == 2:
+                # The first KV head of layer 1 has none.
+                is_used = generator.random(96) < np.repeat([0.9 - layer, 0.1], 48)
+                bias = generator.integers(-bias_limit, bias_limit, 96, np.int32) * is_used
+                sections[f"layer.{layer}.separate_key_bias"] = bias.tobytes()
     shapes = [(480, 90), (90, 288), (2060, 90), (90, 1030)] * 2 + [(301, 90)]
     weight_limit = 2 ** (weight_bits - 1)
     for index, shape in enumerate(shapes):

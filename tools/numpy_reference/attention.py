@@ -83,13 +83,17 @@ def compute_logits(query: Head, keys: Heads) -> Vector:
     return logits
 
 
-def weigh_block(query: Head, block: NarrowBlock) -> WeighedBlock:
+def weigh_block(query: Head, block: NarrowBlock, bias_logits: Vector | None) -> WeighedBlock:
     keys, mantissa = block.keys, 8 + query.code % 8
     scores = (keys.digits @ query.values + (query.values.sum() >> 1)) * keys.scales
     shift = max(28 - query.code // 8 - keys.exponent, 0)
     logits = compute_logits(query, block.mean_key) + (scores * mantissa >> (shift + 4))
-    distances = np.minimum((scores.max() - scores) >> shift, 32767)
-    distances = multiply_fractions(distances, mantissa << 11)
+    if bias_logits is None:
+        distances = np.minimum((scores.max() - scores) >> shift, 32767)
+        distances = multiply_fractions(distances, mantissa << 11)
+    else:
+        logits = operations.clamp(logits + bias_logits, 28)
+        distances = logits.max() - logits
     level = (int(logits.max()) >> 10) + 1
     arguments = np.minimum(distances + (level << 10) - logits.max(), 16383)
     fractions = (arguments & 1023) << 5
@@ -146,8 +150,15 @@ class HeadCache:
         self._keys.append(key)
         self._values.append(value)
 
-    def attend(self, query: Head) -> Vector:
+    def attend(self, query: Head, bias_logits: Vector | None) -> Vector:
         """For a query at the last position."""
-        blocks = [weigh_block(query, block) for block in self._blocks]
         logits = compute_logits(query, stack_heads(self._keys))
+        block_biases: list[Vector | None] = [None] * len(self._blocks)
+        if bias_logits is not None:
+            narrow = slice(BLOCK_LENGTH, BLOCK_LENGTH * (1 + len(self._blocks)))
+            logits = operations.clamp(logits + np.delete(bias_logits, narrow), 28)
+            block_biases = list(bias_logits[narrow].reshape(-1, BLOCK_LENGTH))
+        blocks = [
+            weigh_block(query, *pair) for pair in zip(self._blocks, block_biases, strict=True)
+        ]
         return sum_values(logits, stack_heads(self._values), blocks)

@@ -78,16 +78,28 @@ class Sequence:
         branch = self._apply_matrix(index, values, scale, 32, WIDE_LIMIT_BITS)
         return operations.clamp(residual + branch, WIDE_LIMIT_BITS)
 
-    def _quantize_query_or_key(self, head: Vector, norm_name: str) -> Head:
-        if self._config["has_qk_norm"]:
-            weights = self._file.read_scaled_vector(norm_name)
-            normalized, scale = operations.normalize(head << 16, self._config["norm_epsilon"])
-            products = normalized * weights.mantissas * scale.mantissa
-            exponent = weights.exponent + scale.exponent + 16
-            head = operations.rescale(products, exponent, NARROW_LIMIT_BITS)
+    def _normalize_head(self, head: Vector, norm_name: str) -> Vector:
+        if not self._config["has_qk_norm"]:
+            return head
+        weights = self._file.read_scaled_vector(norm_name)
+        normalized, scale = operations.normalize(head << 16, self._config["norm_epsilon"])
+        products = normalized * weights.mantissas * scale.mantissa
+        exponent = weights.exponent + scale.exponent + 16
+        return operations.rescale(products, exponent, NARROW_LIMIT_BITS)
+
+    def _quantize_query_or_key(self, head: Vector) -> Head:
         turned = operations.rope(head, self._rope_frequencies, self._position)
         rotated, shift = operations.rotate(turned)
         return Head(*operations.quantize_head(rotated, shift - 32))
+
+    def _compute_bias_logits(self, layer: int, kv_head: int, query: Vector) -> Vector | None:
+        if self._version == 1 or not self._config["has_qkv_bias"]:
+            return None
+        biases = self._file.read_integers(f"layer.{layer}.separate_key_bias", "<i4")
+        bias = biases.reshape(-1, len(query))[kv_head]
+        if not bias.any():
+            return None
+        return operations.bias_logits(query, bias, self._rope_frequencies, self._position)
 
     def _attend(self, layer: int, qkv: Vector) -> Vector:
         head_count, kv_head_count = self._config["head_count"], self._config["kv_head_count"]
@@ -96,11 +108,11 @@ class Sequence:
         outputs = []
         for kv_head, group in enumerate(np.split(queries, kv_head_count)):
             cache = self._caches[layer, kv_head]
-            cache.append_position(
-                self._quantize_query_or_key(keys[kv_head], f"layer.{layer}.key_norm"),
-                Head(*operations.quantize_head(values[kv_head], -16)),
-            )
-            for query in group:
-                quantized = self._quantize_query_or_key(query, f"layer.{layer}.query_norm")
-                outputs.append(cache.attend(quantized))
+            key = self._normalize_head(keys[kv_head], f"layer.{layer}.key_norm")
+            value = Head(*operations.quantize_head(values[kv_head], -16))
+            cache.append_position(self._quantize_query_or_key(key), value)
+            for head in group:
+                query = self._normalize_head(head, f"layer.{layer}.query_norm")
+                bias_logits = self._compute_bias_logits(layer, kv_head, query)
+                outputs.append(cache.attend(self._quantize_query_or_key(query), bias_logits))
         return np.concatenate(outputs)

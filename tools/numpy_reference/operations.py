@@ -1,6 +1,7 @@
 """The operations and the sampler of docs/reference/arithmetic.md, under the same names."""
 
 import math
+from collections.abc import Iterable
 from fractions import Fraction
 from typing import NamedTuple
 
@@ -130,20 +131,38 @@ def quantize_residual(
     return quantize_input(normalized * weights.mantissas, unit, limit)
 
 
-def sine(phases: Vector) -> Vector:
+def sine(phases: Vector, fraction_bits: int) -> Vector:
     angles = phases % 2**31
     angles = np.minimum(angles, 2**31 - angles)
     squares = angles * angles >> 30
     result = 85274807 - (squares * 4641343 >> 30)
     for coefficient in (693514909, 1686623270):
         result = coefficient - (squares * result >> 30)
-    result = round_shift(angles * result, 44)
+    result = round_shift(angles * result, 60 - fraction_bits)
     return np.where(phases >= 2**31, -result, result)
 
 
+def turn(frequencies: list[int], distances: Iterable[int], bits: int) -> tuple[Vector, Vector]:
+    """Returns cosines and sines, shaped [distance][pair]."""
+    phases = np.array([[step * count % 2**64 >> 32 for step in frequencies] for count in distances])
+    return sine((phases + 2**30) % 2**32, bits), sine(phases, bits)
+
+
+def bias_logits(query: Vector, bias: Vector, frequencies: list[int], position: int) -> Vector:
+    """Covers the positions from 0 to `position`."""
+    (a, b), (c, d) = np.split(query, 2), np.split(bias, 2)
+    exponent = len(query).bit_length() - 1 - 22
+    real, imaginary = rescale(a * c + b * d, exponent, 26), rescale(a * d - b * c, exponent, 26)
+    cosines, sines = turn(frequencies, range(-position, 1, 64), 28)
+    block_real = (real * cosines - imaginary * sines) >> 28
+    block_imaginary = (real * sines + imaginary * cosines) >> 28
+    cosines, sines = turn(frequencies, range(64), 28)
+    logits = (block_real @ cosines.T - block_imaginary @ sines.T) >> 28
+    return clamp(logits.ravel()[: position + 1], 28)
+
+
 def rope(head: Vector, frequencies: list[int], position: int) -> Vector:
-    phases = np.array([frequency * position % 2**64 >> 32 for frequency in frequencies])
-    cosines, sines = sine((phases + 2**30) % 2**32), sine(phases)
+    (cosines,), (sines,) = turn(frequencies, [position], 16)
     first, second = np.split(head, 2)
     return np.concatenate([first * cosines - second * sines, first * sines + second * cosines])
 

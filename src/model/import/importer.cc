@@ -175,8 +175,9 @@ class Importer {
         "--max-divergence {}; this model does not fit the 8-bit activations, which "
         "every --weight-bits uses{}",
         divergence, options_.max_divergence,
-        config_.model.has_qkv_bias ? ". With large key biases, a lower --max-context may help"
-                                   : "");
+        config_.model.has_qkv_bias && config_.model.arithmetic_version == 1
+            ? ". With large key biases, a lower --max-context may help"
+            : "");
   }
 
   Status MeasureLoss(BatchRunner& runner) {

@@ -4,6 +4,9 @@
 #include <cmath>
 #include <complex>
 #include <numbers>
+#include <utility>
+
+#include "model/kv_block.h"
 
 namespace codedlm::model {
 namespace {
@@ -101,7 +104,79 @@ class KeyBiasReducer {
   size_t pair_count_;
 };
 
+// A separate pair slows its head's attention, so it must remove this many nats of rounding errors,
+// and this fraction of those that the head has without any key bias.
+constexpr double kMinRemovedNoise = 0.02;
+constexpr double kMinRemovedNoiseFraction = 0.1;
+
+// Returns the root mean square of one RoPE pair in the head that starts at `first_channel`.
+double ComputePairMagnitude(std::span<const float> channels, size_t first_channel, size_t pair,
+                            size_t pair_count) {
+  return std::hypot(channels[first_channel + pair], channels[first_channel + pair + pair_count]);
+}
+
+// Returns the deviation of a score's error, in nats, divided by |query| |key| for a key part that
+// the block's mean reduces to `narrow_fraction` of its magnitude.
+double EstimateRelativeNoise(const SourceConfig& config, double narrow_fraction) {
+  // The largest rotated value is about 3 deviations, and a uniform error has 1 / sqrt(12) steps.
+  const double noise_at_one_step = 3 / std::sqrt(12.0);
+  return noise_at_one_step * std::hypot(std::numbers::sqrt2 / 127, narrow_fraction / 16) *
+         config.rope.attention_factor * config.rope.attention_factor / config.model.head_size;
+}
+
+// Returns the pairs to separate. After balancing, a head's errors are proportional to the sum of
+// |query| |key| over its pairs.
+std::vector<size_t> SelectLargePairs(const SourceConfig& config, const SourceLayer& layer,
+                                     std::span<const float> query_deviations,
+                                     std::span<const float> key_deviations, size_t kv_head) {
+  const size_t head_size = config.model.head_size;
+  const size_t pair_count = head_size / 2;
+  const size_t group_size = config.model.GetHeadsPerKvHead();
+  std::vector<double> bias_noises(pair_count);
+  double other_noise = 0;
+  for (size_t pair = 0; pair < pair_count; ++pair) {
+    const auto get_magnitude = [&](std::span<const float> channels, size_t head) {
+      return ComputePairMagnitude(channels, head * head_size, pair, pair_count);
+    };
+    double query = 0;
+    for (size_t head = kv_head * group_size; head < (kv_head + 1) * group_size; ++head) {
+      query = std::max(query, std::hypot(get_magnitude(query_deviations, head),
+                                         get_magnitude(layer.query_bias, head)));
+    }
+    const double block_angle = 2 * std::numbers::pi * kBlockPositions *
+                               std::ldexp(static_cast<double>(config.rope.frequencies[pair]), -64);
+    const double key = get_magnitude(key_deviations, kv_head);
+    bias_noises[pair] = query * (std::hypot(key, get_magnitude(layer.key_bias, kv_head)) - key) *
+                        EstimateRelativeNoise(config, std::min(block_angle / 2, 1.0));
+    other_noise += query * key * EstimateRelativeNoise(config, 1);
+  }
+  std::vector<size_t> pairs;
+  for (size_t pair = 0; pair < pair_count; ++pair) {
+    if (bias_noises[pair] > std::max(kMinRemovedNoise, kMinRemovedNoiseFraction * other_noise)) {
+      pairs.push_back(pair);
+    }
+  }
+  return pairs;
+}
+
 }  // namespace
+
+std::vector<float> SeparateLargeKeyBias(const SourceConfig& config, SourceLayer& layer,
+                                        std::span<const float> query_deviations,
+                                        std::span<const float> key_deviations) {
+  const size_t head_size = config.model.head_size;
+  std::vector<float> separate(layer.key_bias.size());
+  for (size_t kv_head = 0; kv_head < config.model.kv_head_count; ++kv_head) {
+    for (const size_t pair :
+         SelectLargePairs(config, layer, query_deviations, key_deviations, kv_head)) {
+      for (const size_t channel : {pair, pair + head_size / 2}) {
+        std::swap(separate[kv_head * head_size + channel],
+                  layer.key_bias[kv_head * head_size + channel]);
+      }
+    }
+  }
+  return separate;
+}
 
 std::vector<float> RemoveConstantKeyBias(const SourceConfig& config, const SourceLayer& layer,
                                          std::span<const float> query_deviations) {

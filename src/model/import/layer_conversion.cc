@@ -126,23 +126,48 @@ Result<QueryKeyFactors> ConvertQueriesAndKeys(const SourceConfig& config, const 
   return factors;
 }
 
-Result<std::vector<int32_t>> ConvertBias(const SourceLayer& layer, const MatrixRecipe& qkv) {
+Result<std::vector<int32_t>> ConvertToNarrowBias(std::span<const float> bias) {
+  std::vector<int32_t> converted;
+  for (const float value : bias) {
+    const float scaled = std::ldexp(value, kernels::kNarrowFractionBits);
+    if (std::abs(scaled) > 0x1p30F) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "a QKV bias is {} after scaling, which is too large for a narrow value",
+                       value);
+    }
+    converted.push_back(static_cast<int32_t>(std::lround(scaled)));
+  }
+  return converted;
+}
+
+Status ConvertBiases(const SourceLayer& layer, std::span<const float> separate_key_bias,
+                     ConvertedLayer& converted) {
+  const MatrixRecipe& qkv = converted.matrices[static_cast<size_t>(MatrixKind::kQueryKeyValue)];
   Factors bias = layer.query_bias;
   AppendFactors(bias, layer.key_bias);
   AppendFactors(bias, layer.value_bias);
-  Factors scaled = MultiplyFactors(bias, qkv.row_factors);
+  bias = MultiplyFactors(bias, qkv.row_factors);
   if (qkv.row_rotation)
-    qkv.row_rotation->RotateHeads(std::span(scaled).last(layer.value_bias.size()));
-  std::vector<int32_t> converted;
-  for (size_t i = 0; i < bias.size(); ++i) {
-    const float value = std::ldexp(scaled[i], kernels::kNarrowFractionBits);
-    if (std::abs(value) > 0x1p30F) {
-      return MakeError(StatusCode::kInvalidArgument, "QKV bias {} is too large for a narrow value",
-                       bias[i]);
-    }
-    converted.push_back(static_cast<int32_t>(std::lround(value)));
+    qkv.row_rotation->RotateHeads(std::span(bias).last(layer.value_bias.size()));
+  CODEDLM_ASSIGN_OR_RETURN(converted.parameters.qkv_bias, ConvertToNarrowBias(bias));
+  const std::span key_factors = std::span(qkv.row_factors).subspan(layer.query_bias.size());
+  CODEDLM_ASSIGN_OR_RETURN(converted.parameters.separate_key_bias,
+                           ConvertToNarrowBias(MultiplyFactors(separate_key_bias, key_factors)));
+  return {};
+}
+
+// Takes the large parts out of `layer`'s key bias, and returns the separate key bias, if any.
+Result<Factors> ReduceKeyBias(const SourceConfig& config, SourceLayer& layer, ThreadPool& pool) {
+  if (!config.model.has_qkv_bias) return Factors();
+  CODEDLM_ASSIGN_OR_RETURN(const Factors query_deviations,
+                           ComputeRowNorms(layer.query, layer.attention_norm, pool));
+  if (config.model.arithmetic_version == 1) {
+    layer.key_bias = RemoveConstantKeyBias(config, layer, query_deviations);
+    return Factors();
   }
-  return converted;
+  CODEDLM_ASSIGN_OR_RETURN(const Factors key_deviations,
+                           ComputeRowNorms(layer.key, layer.attention_norm, pool));
+  return SeparateLargeKeyBias(config, layer, query_deviations, key_deviations);
 }
 
 Status ConvertAttention(const SourceConfig& config, const SourceLayer& layer,
@@ -170,7 +195,6 @@ Status ConvertAttention(const SourceConfig& config, const SourceLayer& layer,
     qkv.row_rotation = output.column_rotation = ValueRotation(model.head_size);
   converted.parameters.attention_norm =
       ConvertNorm(layer.attention_norm, GetGains(gains, MatrixKind::kQueryKeyValue), random, qkv);
-  CODEDLM_ASSIGN_OR_RETURN(converted.parameters.qkv_bias, ConvertBias(layer, qkv));
   return {};
 }
 
@@ -207,13 +231,10 @@ Status ConvertFeedForward(const ModelConfig& model, const SourceLayer& layer,
 
 Result<ConvertedLayer> ConvertLayer(const SourceConfig& config, SourceLayer layer,
                                     const LayerGains& gains, SplitMix64& random, ThreadPool& pool) {
-  if (config.model.has_qkv_bias) {
-    CODEDLM_ASSIGN_OR_RETURN(const Factors query_deviations,
-                             ComputeRowNorms(layer.query, layer.attention_norm, pool));
-    layer.key_bias = RemoveConstantKeyBias(config, layer, query_deviations);
-  }
+  CODEDLM_ASSIGN_OR_RETURN(const Factors separate_key_bias, ReduceKeyBias(config, layer, pool));
   ConvertedLayer converted;
   CODEDLM_RETURN_IF_ERROR(ConvertAttention(config, layer, gains, random, pool, converted));
+  CODEDLM_RETURN_IF_ERROR(ConvertBiases(layer, separate_key_bias, converted));
   CODEDLM_RETURN_IF_ERROR(ConvertFeedForward(config.model, layer, gains, random, pool, converted));
   return converted;
 }
