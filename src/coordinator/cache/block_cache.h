@@ -52,6 +52,7 @@ struct CacheBlock {
 
   uint32_t session_pin_count = 0;
   uint32_t standby_pin_count = 0;
+  uint32_t session_rank = 0;         // See RankSequences.
   bool is_pinned_on_devices = true;  // As last sent to them; retain_blocks pins a block.
   // Higher for a block that a session released later. It is 0 for a copy of a block that a peer
   // used last: the peer keeps that on the devices, so the copy is evicted first.
@@ -224,7 +225,7 @@ class BlockCache final : private DeviceObserver {
   uint64_t resident_bytes_ = 0;
   uint64_t metadata_bytes_ = 0;
   std::deque<Digest> required_sketch_names_;  // The first one is being derived.
-  StepRunner steps_;  // Its tasks use `sealer_`.
+  StepRunner steps_;                          // Its tasks use `sealer_`.
   CallbackGuard guard_;
 };
 

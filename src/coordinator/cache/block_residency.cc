@@ -18,14 +18,14 @@ constexpr uint64_t kSketchRetentionTicks =
 
 }  // namespace
 
-// Orders unused blocks first, oldest first, and then a standby's. Among the blocks of sessions,
-// late positions come first, so only the longest sessions are partly coded and shared prefixes stay
-// resident.
+// Orders unused blocks first, oldest first, and then a standby's. The blocks of sessions follow by
+// rank, and from the end within a session.
 bool BlockCache::IsEvictedEarlier(const CacheBlock* left, const CacheBlock* right) {
   const auto make_key = [](const CacheBlock* block) {
     const bool has_session = block->session_pin_count > 0;
+    const uint64_t session_order = uint64_t{block->session_rank} << 32 | block->index;
     return std::tuple(has_session, !has_session && block->standby_pin_count > 0,
-                      has_session ? ~uint64_t{block->index} : block->release_order);
+                      has_session ? ~session_order : block->release_order);
   };
   return make_key(left) < make_key(right);
 }

@@ -236,6 +236,7 @@ void CachedSequence::CommitChunk(uint32_t row_count) {
     CacheBlock& block = cache_.AddSealedBlock(names_[blocks_.size()], blocks_.size(),
                                               std::move(open_blocks_.front()).TakeSealedValues(),
                                               std::move(seal), provenance_);
+    if (!blocks_.empty()) block.session_rank = blocks_.back()->session_rank;
     provenance_.AddSource(block.provenance);  // A known block keeps its own.
     open_blocks_.erase(open_blocks_.begin());
     blocks_.emplace_back(cache_, block, pin_kind_);
@@ -308,6 +309,19 @@ void CachedSequence::AdoptOpenBlock(PartialBlock block) {
   provenance_.AddSource(block.GetProvenance());
   DropOpenBlocks();
   open_blocks_.push_back(std::move(block).TakeBlock());
+}
+
+void RankSequences(std::vector<RankedSequence> sequences) {
+  const auto resident = std::ranges::stable_partition(sequences, [](const RankedSequence& entry) {
+    return entry.sequence->FindCommonSlots().has_value();
+  });
+  std::ranges::stable_sort(resident, std::greater(), &RankedSequence::max_token_count);
+  uint32_t rank = sequences.size();
+  for (const RankedSequence& entry : sequences) {
+    for (const BlockPin& block : entry.sequence->GetBlocks())
+      block->session_rank = block->session_pin_count > 1 ? 0 : rank;
+    --rank;
+  }
 }
 
 }  // namespace codedlm::coordinator

@@ -153,4 +153,14 @@ class CachedSequence {
   uint64_t initial_damage_count_ = 0;
 };
 
+struct RankedSequence {
+  const CachedSequence* sequence = nullptr;
+  uint32_t max_token_count = 0;
+};
+
+// Decides whose blocks are evicted first. Each sequence with a non-resident block costs two rounds
+// in every layer, so those lose all their blocks before another loses one. The longest is next, and
+// of equal ones the first in `sequences`. Blocks that several sequences use are evicted last.
+void RankSequences(std::vector<RankedSequence> sequences);
+
 }  // namespace codedlm::coordinator

@@ -38,6 +38,27 @@ TEST_P(ResidentBudgetTest, GivesTheReferenceTokensWithinTheBudget) {
 
 INSTANTIATE_TEST_SUITE_P(BlockCounts, ResidentBudgetTest, ::testing::Values(0, 1, 5, 100));
 
+TEST_F(EngineCacheTest, OnlyOneOfEquallyLongSessionsLosesBlocks) {
+  constexpr size_t kSessionCount = 4;
+  const model::KvLayout layout(model_.GetConfig());
+  const size_t session_bytes =
+      layout.GetBlockValueSize() + 7 * layout.GetSealedLayout(1).GetBlockValueSize();
+  resident_block_count_ = (2 * kSessionCount - 1) * session_bytes / 2 / layout.GetBlockValueSize();
+  tuning_.spreads_prompts = false;
+  StartStation();
+  for (size_t i = 0; i < kSessionCount; ++i)
+    StartJob(0, fmt::format("job{}", i), MakePrompt(i, 8 * model::kBlockPositions), 63);
+  WaitForTokens("job3", 15);
+  const auto& sessions = engines_[0]->engine.GetSessions().GetAdmittedSessions();
+  ASSERT_EQ(sessions.size(), kSessionCount);
+  EXPECT_EQ(std::ranges::count_if(sessions,
+                                  [](const auto& session) {
+                                    return session->sequence->FindCommonSlots().has_value();
+                                  }),
+            1);
+  ExpectReferenceAnswers();
+}
+
 TEST_F(EngineCacheTest, RemovesThePaddingOfCodesThatDoNotDivideABlock) {
   code_ = *coding::Code::Create(kDeviceCount, 9, 2);
   StartStation();

@@ -100,7 +100,9 @@ void SessionTable::HandleTick(uint32_t other_open_block_count) {
   if (devices_.GetExcessRoundTrip() > Duration::zero() && CountSlowTakeovers() == 0)
     standby_store_.RequestBlockValues();
   tails_.HandleTick();
+  std::vector<RankedSequence> sequences;
   for (const auto& session : admitted_) {
+    sequences.push_back({session->sequence.get(), session->job.GetMaxTotalTokenCount()});
     // Peers subtract the job's reserved blocks from their limits, even while it cannot run.
     if (!VerifyJob(*session, cache_.GetDamageCounter()) && session->is_in_pass) {
       session->was_job_damaged_in_pass = true;
@@ -110,6 +112,7 @@ void SessionTable::HandleTick(uint32_t other_open_block_count) {
         IsReadable(*session->sequence) ? 0 : session->unreadable_tick_count + 1;
     if (session->awaited_tick_count > 0) --session->awaited_tick_count;
   }
+  RankSequences(std::move(sequences));
   UpdateStandbys();
   cache_.SetLimits(GetBlockLimit(), admitted_.size() + standby_store_.GetSessionCount() +
                                         tails_.GetTails().size() + other_open_block_count);
