@@ -27,8 +27,11 @@ void DefineArithmeticOptions(CLI::App& command, uint32_t& version,
                   "Version 1 is slower, and is the only one that releases before 0.5.0 run")
       ->check(CLI::Range(1U, model::kLatestArithmeticVersion))
       ->capture_default_str();
-  command.add_flag("--narrow-cache,!--no-narrow-cache", has_narrow_cache,
-                   "Whether the attention cache has 5-bit keys and 4-bit values, or 8 bits");
+  // Bound to the variable itself, an absent flag would set it to false.
+  command.add_flag_function(
+      "--narrow-cache,!--no-narrow-cache",
+      [&has_narrow_cache](int64_t count) { has_narrow_cache = count > 0; },
+      "Whether the attention cache has 5-bit keys and 4-bit values (default), or 8 bits");
 }
 
 struct GenerateOptions {

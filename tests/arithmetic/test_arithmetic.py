@@ -138,6 +138,19 @@ def test_tiny_preset_at_5_bits(tmp_path):
     assert len(assert_implementations_agree(tmp_path, prompt_length=330)) >= 4
 
 
+def test_version_2_has_a_narrow_cache_by_default(tmp_path):
+    def generate_model(name, *arguments):
+        run_command(
+            *(get_binary_path(), "model", "generate", "--preset", "tiny", *arguments),
+            *("--output", tmp_path / name),
+        )
+        return (tmp_path / name / "model.bin").read_bytes()
+
+    default_model = generate_model("default")
+    assert default_model == generate_model("narrow", "--narrow-cache")
+    assert default_model != generate_model("wide", "--no-narrow-cache")
+
+
 def test_filters_penalties_and_logprobs(tiny_model):
     settings = [
         {},
