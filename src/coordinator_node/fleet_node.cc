@@ -40,6 +40,7 @@ Result<std::unique_ptr<FleetNode>> FleetNode::Create(const station::CoordinatorC
   if (membership.registry) fleet.peers.clear();
   CODEDLM_ASSIGN_OR_RETURN(station::PeerStationLinks links,
                            station::PeerStationLinks::Create(loop, config, fleet));
+  options.station_name = fleet.station_name;
   options.peer_names = links.GetPeerNames();
   return std::make_unique<FleetNode>(std::move(membership), std::move(links), std::move(options),
                                      loop, engine, std::move(gate));

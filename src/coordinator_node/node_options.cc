@@ -182,12 +182,15 @@ coordinator::FleetOptions MakeFleetOptions(const station::CoordinatorConfig& con
   Digest random_bytes{};
   FillSecureRandom(random_bytes);
   // The codec is a placeholder until FleetGenerator::SetModel.
-  return {.process_id = DigestHash()(random_bytes),
+  return {.coordinator_id = config.id,
+          .coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
+          .process_id = DigestHash()(random_bytes),
           .station_secret = config.station_secret,
           .codec = text::TextCodec::CreateByteLevel(/*vocabulary_size=*/512, /*context_length=*/2),
           .damage = std::move(damage),
           .min_local_job_count = config.min_local_job_count,
-          .max_hosting_job_count = config.max_hosting_job_count};
+          .max_hosting_job_count = config.max_hosting_job_count,
+          .keep_prompts_local = config.keep_prompts_local};
 }
 
 }  // namespace codedlm::coordinator_node

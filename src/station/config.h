@@ -97,6 +97,7 @@ struct CoordinatorConfig {
   std::filesystem::path fleet_file;
   uint32_t min_local_job_count = kDefaultMinLocalJobCount;
   uint32_t max_hosting_job_count = kDefaultMaxHostingJobCount;
+  bool keep_prompts_local = false;  // No peer gets a job, and no client is referred to a peer.
 
   const CoordinatorAddress& GetOwnAddress() const { return coordinators[id]; }
 };

@@ -221,6 +221,7 @@ Result<CoordinatorConfig> ParseCoordinatorConfig(const toml::table& table, const
   reader.ReadPath("fleet_file", config.fleet_file);
   reader.ReadInteger("min_local_job_count", config.min_local_job_count, 0, 1024);
   reader.ReadInteger("max_hosting_job_count", config.max_hosting_job_count, 0, 1024);
+  reader.ReadBoolean("keep_prompts_local", config.keep_prompts_local);
   config.coordinators = ReadCoordinatorAddresses(reader);
   if (config.id >= config.coordinators.size()) {
     reader.RejectValue("id", fmt::format("expected a value below {}, the number of coordinators",

@@ -1,9 +1,11 @@
 """Peer stations generate for a busy or broken station, and their failures change no answer."""
 
 import signal
+from contextlib import ExitStack
 
 import pytest
 
+from api_support import compute_reference_tokens, make_request
 from load_tool.fleet import start_fleet
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
@@ -66,3 +68,36 @@ def test_station_without_devices_answers_through_peers_with_a_liar(stations):
         traffic.wait_for_tokens(250)
         wait_until(lambda: first_peer.fetch_excluded_devices() == [0], "the liar is excluded")
     assert second_peer.fetch_excluded_devices() == []
+
+
+def test_new_owner_adopts_the_job_and_its_cache_at_the_peer(tiny_model, tmp_path):
+    layout = ("--devices", 1, "-k", 1, "-f", 0, "--faulty-devices")
+    stall = {"stall_probability": 1, "stall_min_ms": 20, "stall_max_ms": 20}
+    # No block becomes full, so only a standby can have the cache.
+    body = make_request(prompt=[7] * 20, max_tokens=40)
+    with start_fleet(tiny_model, tmp_path, [layout] * 2) as (home, peer), ExitStack() as stack:
+        for station in (home, peer):
+            station.set_device_fault(station.devices[0], "throttle", stall)
+        follower = next(node for node in home.coordinators if node is not home.find_leader())
+        replica = home.replicas[(follower.id + 1) % 3]
+        submissions = [
+            replica.send_request("POST", "/v1/completions", body | {"stream": True})
+            for _ in range(6)
+        ]
+        ids = [stack.enter_context(each).headers["X-Request-Id"] for each in submissions]
+
+        def fetch_requests(is_expected):
+            requests = [replica.fetch_json(f"/v1/requests/{each}") for each in ids]
+            return all(map(is_expected, requests)) and requests
+
+        started = wait_until(lambda: fetch_requests(lambda r: r["token_ids"]), "all have a token")
+        assert (follower.id, ["station-1"]) in [(r["owner"], r["computed_at"]) for r in started]
+        home.kill_nodes([follower])
+        wait_until(lambda: fetch_requests(lambda r: r["owner"] != follower.id), "they have moved")
+        for station in (home, peer):
+            station.set_device_fault(station.devices[0], "throttle", {})
+        finished = wait_until(lambda: fetch_requests(lambda r: r["finish_reason"]), "all finish")
+        metrics = [each.fetch_metrics() for each in peer.replicas]
+    assert [r["token_ids"] for r in finished] == [compute_reference_tokens(tiny_model, body)] * 6
+    assert [r["computed_at"] for r in finished] == [r["computed_at"] for r in started]
+    assert sum(each["codedlm_recomputed_tokens_total"] for each in metrics) < len(body["prompt"])

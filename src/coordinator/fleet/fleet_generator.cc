@@ -29,6 +29,8 @@ constexpr Duration kMinRetryDelay = seconds(2);
 constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
 // A delegated job without a token for this long, plus a slow prefill of its tokens, is recalled.
 constexpr Duration kProgressTimeout = seconds(60);
+constexpr int kMaxMovesPerTick = 8;
+constexpr uint32_t kMaxCountedSlotCount = 1024;  // Of one peer, so that their sum cannot overflow.
 
 }  // namespace
 
@@ -38,7 +40,7 @@ FleetGenerator::FleetGenerator(FleetOptions options, EventLoop& loop, Transport&
       loop_(loop),
       transport_(peers),
       engine_(engine),
-      host_(options_, peers, engine),
+      host_(options_, peers, engine, engine_prefixes_),
       peers_(options_.peer_names.size()),
       timer_(loop, kOfferInterval, [this] { RunTick(); }) {
   transport_.SetHandler(*this);
@@ -79,9 +81,10 @@ uint32_t FleetGenerator::CountOwnBlocks(std::optional<uint32_t> peer_index) cons
   return block_count;
 }
 
-uint32_t FleetGenerator::CountFreeHostingSlots() const {
+uint32_t FleetGenerator::CountFreeHostingSlots(bool is_adoption) const {
   if (!IsEngineReady() || is_engine_full_ || is_impaired_) return 0;
-  const uint32_t job_limit = std::min(options_.max_hosting_job_count, engine_session_limit_);
+  const uint32_t job_limit =
+      std::min(options_.max_hosting_job_count * (is_adoption ? 2 : 1), engine_session_limit_);
   return job_limit - std::min(job_limit, CountEngineJobs());
 }
 
@@ -120,7 +123,7 @@ PeerStationState FleetGenerator::GetPeerState(uint32_t peer_index) const {
 
 bool FleetGenerator::HasReadyPeer() const {
   for (uint32_t index = 0; index < peers_.size(); ++index) {
-    if (GetPeerState(index) == PeerStationState::kReady) return true;
+    if (MayDelegateTo(index)) return true;
   }
   return false;
 }
@@ -128,91 +131,6 @@ bool FleetGenerator::HasReadyPeer() const {
 bool FleetGenerator::IsAwaitingStandby(const OwnJob& own) const {
   return !own.peer_index && own.standby_id && !IsEngineReady() &&
          loop_.GetTime() - engine_ready_time_ < kStandbyDelay;
-}
-
-uint64_t FleetGenerator::CountPendingTokens(std::optional<uint32_t> peer_index) const {
-  const uint64_t other_job_count =
-      peer_index ? peers_[*peer_index].offer->other_job_count() : host_.GetJobCount();
-  uint64_t token_count = other_job_count * kExpectedAnswerTokenCount;
-  for (const auto& [request_id, own] : jobs_) {
-    if (own.peer_index != peer_index) continue;
-    token_count += own.prefill_token_count + EstimateAnswerTokenCount(own.job);
-  }
-  return token_count;
-}
-
-std::vector<std::optional<uint32_t>> FleetGenerator::ChoosePeers(
-    std::span<const OwnJob> jobs) const {
-  std::vector<PlacementTarget> targets;
-  std::vector<std::optional<uint32_t>> peer_index_by_target;
-  if (!HasEnginePaused()) {
-    targets.push_back({CountPendingTokens(std::nullopt), UINT32_MAX, UINT32_MAX, &engine_prompts_});
-    peer_index_by_target.emplace_back();
-  }
-  for (uint32_t offset = 0; offset < peers_.size(); ++offset) {
-    const uint32_t index = (options_.first_peer_index + offset) % peers_.size();
-    if (GetPeerState(index) != PeerStationState::kReady) continue;
-    const Peer& peer = peers_[index];
-    targets.push_back({CountPendingTokens(index), peer.offer->job_limit() - CountOwnJobs(index),
-                       peer.offer->max_total_token_count(), &peer.prompts,
-                       CountFreePeerBlocks(index), peer.offer->mask_version()});
-    peer_index_by_target.emplace_back(index);
-  }
-  std::vector<const InferenceJob*> inference_jobs;
-  for (const OwnJob& own : jobs) {
-    if (own.MayRunAtPeer()) inference_jobs.push_back(&own.job);
-  }
-  const std::vector<std::optional<size_t>> placement =
-      PlanPlacement(inference_jobs, targets, options_.namer);
-  auto next = placement.begin();
-  std::vector<std::optional<uint32_t>> peer_indexes;
-  for (const OwnJob& own : jobs) {
-    const std::optional<size_t> target = own.MayRunAtPeer() ? *next++ : std::nullopt;
-    peer_indexes.push_back(target ? peer_index_by_target[*target] : std::nullopt);
-  }
-  return peer_indexes;
-}
-
-void FleetGenerator::AssignJob(OwnJob own, std::optional<uint32_t> peer_index) {
-  if (!own.job_copies.VerifyAndRepair(own.job)) {
-    options_.damage->ReportDamage(DamageKind::kJob, "a job of the fleet is restored from a copy");
-  }
-  const std::string request_id = own.job.request_id;
-  own.peer_index = peer_index;
-  own.progress_time = loop_.GetTime();
-  PromptHistory& prompts = peer_index ? peers_[*peer_index].prompts : engine_prompts_;
-  PromptNames prompt(options_.namer, own.job.cache_scope, own.job.tokens);
-  own.prefill_token_count = prompts.CountUncachedTokens(prompt);
-  prompts.AddPrompt(std::move(prompt));
-  if (own.peer_index) {
-    own.job_id = ++delegated_job_count_;
-    SendMessage(*own.peer_index, MakeStartMessage(own.job, own.job_id, options_, *own.peer_index));
-  } else {
-    engine_.StartJob(own.job);
-    if (own.standby_id) engine_.SetStandby(request_id, own.standby_id);
-  }
-  jobs_[request_id] = std::move(own);
-}
-
-void FleetGenerator::AssignJobs(std::vector<OwnJob> jobs) {
-  const std::vector<std::optional<uint32_t>> peer_indexes = ChoosePeers(jobs);
-  for (size_t index = 0; index < jobs.size(); ++index) {
-    AssignJob(std::move(jobs[index]), peer_indexes[index]);
-  }
-}
-
-void FleetGenerator::MoveJobsFromEngine() {
-  std::vector<OwnJob> jobs;
-  for (const auto& [request_id, own] : jobs_) {
-    if (!own.peer_index && !IsAwaitingStandby(own)) jobs.push_back(own);
-  }
-  const std::vector<std::optional<uint32_t>> peer_indexes = ChoosePeers(jobs);
-  for (size_t index = 0; index < jobs.size(); ++index) {
-    // A job stays on a paused engine, with its cache, unless a peer has room.
-    if (!peer_indexes[index]) continue;
-    StopJob(jobs[index].job.request_id);
-    AssignJob(std::move(jobs[index]), peer_indexes[index]);
-  }
 }
 
 // The assigner counts only this station's requests, and expects its memory to be free for them.
@@ -225,18 +143,25 @@ void FleetGenerator::ReturnExcessHostedJobs() {
 
 void FleetGenerator::StartJob(InferenceJob job) {
   StopJob(job.request_id);
-  // After a failover, the engine probably has the answer's cache state as its standby.
-  const bool is_taken_over = job.tokens.size() > job.prompt_token_count;
+  // After a failover, this coordinator or its counterpart at the answer's station is probably the
+  // standby, and has the cache state.
+  const bool is_taken_over =
+      HasStartedAnswer(job) &&
+      (job.last_station_name.empty() || job.last_station_name == options_.station_name);
+  OwnJob own{.job = std::move(job)};
+  if (const std::optional<uint32_t> peer_index = FindAdoptingPeer(own)) {
+    return AssignJob(std::move(own), peer_index, /*is_adoption=*/true);
+  }
   const bool stays_local = is_taken_over || CountEngineJobs() < options_.min_local_job_count;
   if ((stays_local && !HasEnginePaused()) || !HasReadyPeer()) {
-    return AssignJob({.job = std::move(job)}, std::nullopt);
+    return AssignJob(std::move(own), std::nullopt);
   }
   if (unassigned_jobs_.empty()) {
     loop_.ScheduleTask(kPlacementDelay, guard_.WrapCallback([this] {
       AssignJobs(std::exchange(unassigned_jobs_, {}));
     }));
   }
-  unassigned_jobs_.push_back({.job = std::move(job)});
+  unassigned_jobs_.push_back(std::move(own));
 }
 
 void FleetGenerator::StopJob(std::string request_id) {
@@ -256,7 +181,15 @@ void FleetGenerator::SetStandby(std::string request_id, std::optional<uint32_t> 
   const auto position = jobs_.find(request_id);
   if (position == jobs_.end()) return;
   position->second.standby_id = coordinator_id;
-  if (!position->second.peer_index) engine_.SetStandby(std::move(request_id), coordinator_id);
+  SendStandby(position->second);
+}
+
+void FleetGenerator::SendStandby(const OwnJob& own) {
+  if (!own.peer_index) return engine_.SetStandby(own.job.request_id, own.standby_id);
+  proto::FleetMessage message;
+  message.mutable_standby()->set_job_id(own.job_id);
+  if (own.standby_id) message.mutable_standby()->set_coordinator_id(*own.standby_id);
+  SendMessage(*own.peer_index, message);
 }
 
 void FleetGenerator::SetSlotRecords(std::vector<SlotRecord> records) {
@@ -268,6 +201,7 @@ bool FleetGenerator::AppendToken(OwnJob& own, const GeneratedToken& token) {
   if (token.answer_index != job.tokens.size() - job.prompt_token_count) return false;
   own.job_copies.ApplyChange(job, [&](InferenceJob& copy) { copy.tokens.push_back(token.token); });
   own.prefill_token_count = 0;
+  own.decline_count = 0;
   own.crash_count = 0;
   own.lost_peers.clear();
   if (token.finish_reason) jobs_.erase(token.request_id);
@@ -280,6 +214,7 @@ void FleetGenerator::OnTokens(std::vector<GeneratedToken> tokens) {
   for (GeneratedToken& token : tokens) {
     const auto position = jobs_.find(token.request_id);
     if (position == jobs_.end() || position->second.peer_index) continue;
+    token.station_name = options_.station_name;
     if (AppendToken(position->second, token)) own_tokens.push_back(std::move(token));
   }
   if (!own_tokens.empty()) listener_->OnTokens(std::move(own_tokens));
@@ -288,6 +223,7 @@ void FleetGenerator::OnTokens(std::vector<GeneratedToken> tokens) {
 void FleetGenerator::OnStatus(GeneratorStatus status) {
   engine_status_time_ = loop_.GetTime();
   is_engine_ready_ = status.pause_reason.empty();
+  pass_meter_.RecordStatus(status, engine_status_time_);
   recent_start_count_ = 0;
   is_engine_full_ = status.waiting_job_count > 0;
   engine_block_limit_ = status.block_limit;
@@ -299,7 +235,9 @@ void FleetGenerator::OnStatus(GeneratorStatus status) {
     if (options_.peer_names[index].empty()) continue;
     status.peer_stations.push_back({options_.peer_names[index], GetPeerState(index),
                                     CountOwnJobs(index), host_.CountJobs(index)});
-    if (status.peer_stations.back().state != PeerStationState::kReady) continue;
+    if (!MayDelegateTo(index)) continue;
+    status.free_delegation_slot_count +=
+        std::min(peers_[index].offer->job_limit() - CountOwnJobs(index), kMaxCountedSlotCount);
     status.max_delegation_token_count =
         std::max(status.max_delegation_token_count, GetMaxPeerTokenCount(index));
   }
@@ -338,6 +276,9 @@ void FleetGenerator::RunTick() {
     SendOffer(index);
     if (HasEnginePaused() || is_impaired_) host_.ReturnJobs(index);
   }
+  for (int count = 0; count < kMaxMovesPerTick; ++count) {
+    if (!IsEngineReady() || !MoveDelayedJob()) break;
+  }
 }
 
 void FleetGenerator::DropPeer(uint32_t peer_index) {
@@ -370,6 +311,10 @@ void FleetGenerator::SendOffer(uint32_t peer_index) {
   offer.set_block_limit(host_.CountBlocks(peer_index) + CountFreeHostingBlocks());
   offer.set_process_id(options_.process_id);
   offer.set_mask_version(sampling::InferenceParameters::kMaskVersion);
+  const PassSample sample = pass_meter_.GetSample(loop_.GetTime());
+  offer.set_pass_microseconds(duration_cast<std::chrono::microseconds>(sample.pass_time).count());
+  offer.set_pass_job_count(sample.job_count);
+  for (const uint64_t name : engine_prefixes_.GetNames()) offer.add_shared_prefix_names(name);
   SendMessage(peer_index, message);
 }
 
@@ -386,10 +331,36 @@ FleetGenerator::OwnJob* FleetGenerator::FindDelegatedJob(uint32_t peer_index, ui
 
 void FleetGenerator::HandleOffer(uint32_t peer_index, const proto::FleetOffer& offer) {
   if (std::exchange(peers_[peer_index].offer, offer)) return;
+  peers_[peer_index].contact_time = loop_.GetTime();
   spdlog::info("peer station {} is reachable", options_.peer_names[peer_index]);
   for (auto& [request_id, own] : jobs_) {
     std::erase(own.lost_peers, PeerProcess{peer_index, offer.process_id()});
   }
+}
+
+void FleetGenerator::HandleStartJob(uint32_t peer_index, const proto::FleetJob& message) {
+  if (message.has_max_other_job_count() &&
+      CountEngineJobs() - host_.CountJobs(peer_index) > message.max_other_job_count()) {
+    SendOffer(peer_index);
+    proto::FleetMessage reply;
+    reply.set_declined_job_id(message.job_id());
+    return SendMessage(peer_index, reply);
+  }
+  const bool has_room = peers_[peer_index].offer &&
+                        CountFreeHostingSlots(message.is_adoption()) > 0 &&
+                        ++recent_start_count_ <= 2 * options_.max_hosting_job_count;
+  host_.StartJob(peer_index, message, has_room, CountFreeHostingBlocks());
+}
+
+void FleetGenerator::HandleDeclinedJob(uint32_t peer_index, uint64_t job_id) {
+  const OwnJob* own = FindDelegatedJob(peer_index, job_id);
+  if (own == nullptr) return;
+  // A peer that declines an unconditional job gets a retry delay, so that no job circles forever.
+  if (own->decline_count >= kMaxDeclineCount) return HandleReturnedJob(peer_index, job_id);
+  peers_[peer_index].prompts.RemovePrompt(job_id);
+  std::vector<OwnJob> jobs = {std::move(jobs_.extract(own->job.request_id).mapped())};
+  ++jobs.front().decline_count;
+  AssignJobs(std::move(jobs));
 }
 
 void FleetGenerator::HandleTokens(uint32_t peer_index, const proto::FleetTokens& message) {
@@ -405,6 +376,7 @@ void FleetGenerator::HandleTokens(uint32_t peer_index, const proto::FleetTokens&
       continue;
     }
     peers_[peer_index].retry_delay = {};
+    token->station_name = options_.peer_names[peer_index];
     tokens.push_back(*std::move(token));
   }
   if (!tokens.empty()) listener_->OnTokens(std::move(tokens));
@@ -418,6 +390,7 @@ void FleetGenerator::HandleReturnedJob(uint32_t peer_index, uint64_t job_id) {
     peer.retry_delay = IncreaseBackoff(peer.retry_delay, kMinRetryDelay, kMaxRetryDelay);
     peer.retry_time = loop_.GetTime() + peer.retry_delay;
   }
+  if (own->prefill_token_count > 0) peer.prompts.RemovePrompt(job_id);
   std::vector<OwnJob> jobs = {*own};
   StopJob(own->job.request_id);
   AssignJobs(std::move(jobs));
@@ -430,16 +403,16 @@ void FleetGenerator::OnFrame(uint32_t peer_index, Frame frame) {
   if (peer_index >= peers_.size() || IsPeerRemoved(peer_index) ||
       !message.ParseFromString(frame.header))
     return;
-  Peer& peer = peers_[peer_index];
-  peer.heard_time = loop_.GetTime();
+  peers_[peer_index].heard_time = loop_.GetTime();
   switch (message.body_case()) {
     case proto::FleetMessage::kOffer:
       return HandleOffer(peer_index, message.offer());
     case proto::FleetMessage::kStartJob:
-      return host_.StartJob(peer_index, message.start_job(),
-                            peer.offer && CountFreeHostingSlots() > 0 &&
-                                ++recent_start_count_ <= options_.max_hosting_job_count,
-                            CountFreeHostingBlocks());
+      return HandleStartJob(peer_index, message.start_job());
+    case proto::FleetMessage::kStandby:
+      return host_.SetStandby(peer_index, message.standby());
+    case proto::FleetMessage::kDeclinedJobId:
+      return HandleDeclinedJob(peer_index, message.declined_job_id());
     case proto::FleetMessage::kStopJobId:
       return host_.StopJob(peer_index, message.stop_job_id());
     case proto::FleetMessage::kTokens:

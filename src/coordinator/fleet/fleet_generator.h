@@ -12,6 +12,7 @@
 #include "coordinator/fleet/fleet_options.h"
 #include "coordinator/fleet/job_host.h"
 #include "coordinator/fleet/job_placement.h"
+#include "coordinator/fleet/pass_speed.h"
 #include "coordinator/generator/generator.h"
 
 namespace codedlm::coordinator {
@@ -60,6 +61,9 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   void OnReplacementConnected(uint32_t slot, uint32_t generation) override;
 
  private:
+  // After this many declines, a job goes to its peer whatever other stations have sent there.
+  static constexpr uint32_t kMaxDeclineCount = 3;
+
   struct PeerProcess {
     bool operator==(const PeerProcess&) const = default;
 
@@ -73,9 +77,11 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
     RedundantCopies<InferenceJob> job_copies{job};
     std::optional<uint32_t> standby_id;
     std::optional<uint32_t> peer_index;  // nullopt on the engine.
-    TimePoint progress_time;             // Of its placement, or its last progress at a peer.
-    uint64_t job_id = 0;                 // At the peer.
-    uint32_t prefill_token_count = 0;    // An estimate; 0 from its next token on.
+    TimePoint placement_time;
+    TimePoint progress_time;           // Of its placement, or its last progress at a peer.
+    uint64_t job_id = 0;               // At the peer.
+    uint32_t decline_count = 0;        // Since its last token.
+    uint32_t prefill_token_count = 0;  // An estimate; 0 from its next token on.
     // The owners that have crashed and the peers that have stalled with it since its last token.
     uint32_t crash_count = job.crash_count;
     // The peers that were lost with it since then. Each counts as a crash until it is heard again.
@@ -83,10 +89,16 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   };
   struct Peer {
     std::optional<proto::FleetOffer> offer;  // nullopt while unreachable.
+    TimePoint contact_time;                  // Since when it is reachable.
     TimePoint heard_time;
     TimePoint retry_time;  // It gets no job before this.
     Duration retry_delay{};
     PromptHistory prompts;
+  };
+  // The engine, and the peers that can generate. A target that takes no job has no free_job_count.
+  struct Targets {
+    std::vector<PlacementTarget> targets;
+    std::vector<std::optional<uint32_t>> peer_indexes;  // By target; nullopt for the engine.
   };
 
   bool IsEngineReady() const;
@@ -97,25 +109,39 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   uint32_t CountEngineBlocks() const {
     return CountOwnBlocks(std::nullopt) + host_.CountBlocks(std::nullopt);
   }
-  uint32_t CountFreeHostingSlots() const;
+  // An adopted job already has its share of the station, so it may exceed max_hosting_job_count.
+  uint32_t CountFreeHostingSlots(bool is_adoption = false) const;
   uint32_t CountFreeHostingBlocks() const;
   // These two need the peer's offer.
   uint32_t CountFreePeerBlocks(uint32_t peer_index) const;
   uint32_t GetMaxPeerTokenCount(uint32_t peer_index) const;
   bool IsPeerRemoved(uint32_t peer_index) const;
   PeerStationState GetPeerState(uint32_t peer_index) const;
+  bool MayDelegateTo(uint32_t peer_index) const {
+    return !options_.keep_prompts_local && GetPeerState(peer_index) == PeerStationState::kReady;
+  }
   bool HasReadyPeer() const;
   // Whether the job is on the paused engine, and the log can still move it to its standby.
   bool IsAwaitingStandby(const OwnJob& own) const;
 
+  // fleet_placement.cc has this group.
   uint64_t CountPendingTokens(std::optional<uint32_t> peer_index) const;
+  PlacementTarget DescribeTarget(std::optional<uint32_t> peer_index) const;
+  Targets ListTargets() const;
+  // Returns the peer that computed the job's last token, if it can continue the job.
+  std::optional<uint32_t> FindAdoptingPeer(const OwnJob& own) const;
   // Returns a peer index for each job, or nullopt for the engine.
   std::vector<std::optional<uint32_t>> ChoosePeers(std::span<const OwnJob> jobs) const;
-  void AssignJob(OwnJob own, std::optional<uint32_t> peer_index);
+  void AssignJob(OwnJob own, std::optional<uint32_t> peer_index, bool is_adoption = false);
   void AssignJobs(std::vector<OwnJob> jobs);
+  void MoveJobsFromEngine();
+  bool IsStable(std::optional<uint32_t> peer_index) const;
+  bool MayMove(const OwnJob& own) const;
+  // Moves one job whose answer would end much sooner elsewhere. Returns false if there is none.
+  bool MoveDelayedJob();
+
   // Returns false, and changes nothing, unless `token` is the job's next one.
   bool AppendToken(OwnJob& own, const GeneratedToken& token);
-  void MoveJobsFromEngine();
   void ReturnExcessHostedJobs();
   void DropPeer(uint32_t peer_index);
 
@@ -123,8 +149,11 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   void RecallStalledJobs();
   void SendOffer(uint32_t peer_index);
   void SendMessage(uint32_t peer_index, const proto::FleetMessage& message);
+  void SendStandby(const OwnJob& own);
   OwnJob* FindDelegatedJob(uint32_t peer_index, uint64_t job_id);
   void HandleOffer(uint32_t peer_index, const proto::FleetOffer& offer);
+  void HandleStartJob(uint32_t peer_index, const proto::FleetJob& message);
+  void HandleDeclinedJob(uint32_t peer_index, uint64_t job_id);
   void HandleTokens(uint32_t peer_index, const proto::FleetTokens& message);
   void HandleReturnedJob(uint32_t peer_index, uint64_t job_id);
 
@@ -139,6 +168,8 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   GeneratorListener* listener_ = nullptr;
   std::function<bool(const std::string&)> is_removed_;
   std::function<bool()> impairment_check_;
+  SharedPrefixes engine_prefixes_;
+  PassMeter pass_meter_;
   JobHost host_;
 
   std::map<std::string, OwnJob> jobs_;   // By request id.

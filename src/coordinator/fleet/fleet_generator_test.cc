@@ -26,6 +26,7 @@ class AnswerRecorder final : public GeneratorListener {
       EXPECT_EQ(token.answer_index, answers[token.request_id].size());
       EXPECT_THAT(token.logprobs, ElementsAre(sampling::TokenLogprob{token.token, -1}));
       answers[token.request_id].push_back(token.token);
+      station_names[token.request_id] = token.station_name;
       if (token.finish_reason == sampling::FinishReason::kError) errors.push_back(token.error);
     }
   }
@@ -34,6 +35,7 @@ class AnswerRecorder final : public GeneratorListener {
   void OnReplacementConnected(uint32_t /*slot*/, uint32_t /*generation*/) override {}
 
   std::map<std::string, std::vector<TokenId>> answers;
+  std::map<std::string, std::string> station_names;  // Of each answer's last token.
   std::vector<std::string> errors;
   GeneratorStatus status;
 };
@@ -71,6 +73,7 @@ class FleetGeneratorTest : public ::testing::Test {
   void StartStation(uint32_t index) {
     KillStation(index);
     ++options_.process_id;
+    options_.station_name = options_.peer_names[index];
     stations_[index].emplace(*this, index);
   }
   void KillStation(uint32_t index) {
@@ -138,6 +141,7 @@ class FleetGeneratorTest : public ::testing::Test {
   testing::Scheduler scheduler_{1};
   testing::SimulatedNetwork network_{scheduler_, {.delay = {milliseconds(39), milliseconds(41)}}};
   FleetOptions options_{.peer_names = {"a", "b", "c", "d"},
+                        .coordinator_count = 3,
                         .codec = GetFakeCodec(),
                         .max_session_token_count = 4000,
                         .min_local_job_count = 2};
@@ -499,6 +503,143 @@ TEST_F(FleetGeneratorTest, CacheScopeOfAJobDependsOnTheStationSecretAndOnThePeer
   EXPECT_NE(get_scope("user ana", 2), scope);
   options_.station_secret[0] = 1;
   EXPECT_NE(get_scope("user ana", 1), scope);
+}
+
+TEST_F(FleetGeneratorTest, TokensNameTheStationThatComputedThem) {
+  StartJobs(0, 3);
+  EXPECT_EQ(stations_[0]->recorder.station_names["1"], "a");
+  EXPECT_EQ(stations_[0]->recorder.station_names["3"], "b");
+}
+
+TEST_F(FleetGeneratorTest, HostGivesAJobTheStandbyOfItsHomeAndReleasesItAtTheEnd) {
+  StartJobs(0, 3, 300);
+  FakeGenerator& host = stations_[1]->engine;
+  const std::string id = host.started_ids.at(0);
+  // The host's station has the ids 0 to 2, and the host itself is 0.
+  for (const auto& [home_id, expected] :
+       {std::pair<uint32_t, std::optional<uint32_t>>(3, std::nullopt),
+        {1, 1},
+        {0, std::nullopt},
+        {2, 2}}) {
+    stations_[0]->fleet.SetStandby("3", home_id);
+    scheduler_.RunFor(milliseconds(100));
+    EXPECT_EQ(host.standbys.at(id), expected) << home_id;
+  }
+  ExpectFullAnswers(0);
+  EXPECT_THAT(host.standbys, IsEmpty());
+}
+
+TEST_F(FleetGeneratorTest, NewOwnerAdoptsTheJobAtItsPeerUnderTheSameIdAlthoughThatPeerIsFull) {
+  options_.max_hosting_job_count = 2;
+  StartStation(1);
+  scheduler_.RunFor(seconds(2));
+  StartJobs(0, 3);
+  const std::string hosted_id = stations_[1]->engine.started_ids.at(0);
+  const RequestSpec spec = stations_[0]->specs["3"];
+  const std::vector<TokenId> answer = stations_[0]->recorder.answers["3"];
+  StartStation(0);
+  scheduler_.RunFor(seconds(2));
+  StartJobs(1, 2);
+  scheduler_.RunFor(seconds(1));
+  ASSERT_EQ(GetStatus(0).peer_stations[1].state, PeerStationState::kBusy);
+  InferenceJob job{"3", spec.prompt, 1, spec.parameters};
+  job.tokens.insert(job.tokens.end(), answer.begin(), answer.end());
+  job.last_station_name = "b";
+  stations_[0]->specs["3"] = spec;
+  stations_[0]->recorder.answers["3"] = answer;
+  stations_[0]->fleet.StartJob(job);
+  scheduler_.RunFor(milliseconds(100));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(0, 3, 0, 0));
+  EXPECT_TRUE(stations_[1]->engine.jobs.contains(hosted_id));
+  ExpectFullAnswers(0);
+}
+
+TEST_F(FleetGeneratorTest, AnswerOfAnUnreachableStationIsPlacedLikeANewJob) {
+  KillStation(1);
+  StartJobs(0, 2);
+  InferenceJob job{"continued", {1, 2, 3}, 2, {.max_token_count = 998, .top_logprob_count = 0}};
+  job.last_station_name = "b";
+  stations_[0]->recorder.answers["continued"] = {3};
+  stations_[0]->fleet.StartJob(job);
+  scheduler_.RunFor(seconds(1));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(2, 0, 1, 0));
+}
+
+TEST_F(FleetGeneratorTest, HostForwardsNoLateTokenOfAnEarlierRun) {
+  StartJobs(0, 3);
+  FakeGenerator& host = stations_[1]->engine;
+  host.listener->OnTokens(
+      {{.request_id = host.started_ids.at(0), .answer_index = 900, .logprobs = {{0, -1}}}});
+  scheduler_.RunFor(seconds(1));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(2, 1, 0, 0));
+}
+
+TEST_F(FleetGeneratorTest, StationsThatChooseFromTheSameOffersDoNotShareOnePeer) {
+  for (const uint32_t index : {0, 1}) PauseEngine(index);
+  scheduler_.RunFor(seconds(2));
+  for (const uint32_t index : {0, 1}) {
+    stations_[index]->fleet.StartJob(
+        {"id", {1}, 1, {.max_token_count = 999, .top_logprob_count = 0}});
+  }
+  scheduler_.RunFor(seconds(1));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(0, 0, 1, 1));
+  EXPECT_EQ(GetStatus(1).peer_stations[2].state, PeerStationState::kReady);
+  EXPECT_EQ(GetStatus(0).peer_stations[2].state, PeerStationState::kReady);
+}
+
+TEST_F(FleetGeneratorTest, StationThatWasSlowForItsOwnJobGetsFewerJobs) {
+  for (uint32_t index = 0; index < kStationCount; ++index) {
+    stations_[index]->engine.row_time = milliseconds(index == 1 ? 60 : 20);
+    StartJobs(index, 1, 50);
+    ExpectFullAnswers(index);
+  }
+  scheduler_.RunFor(seconds(1));
+  StartJobs(0, 25);
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(8, 1, 8, 8));
+}
+
+TEST_F(FleetGeneratorTest, JobFollowsASharedPrefixThatAPeerComputedForItself) {
+  options_.namer = BlockNamer({std::vector<TokenId>(2000, 7)});
+  for (uint32_t index = 0; index < kStationCount; ++index) StartStation(index);
+  scheduler_.RunFor(seconds(2));
+  StartJobs(3, 1, 1000, /*prefix_length=*/2000);
+  StartJobs(0, 2);
+  scheduler_.RunFor(seconds(1));
+  StartJobs(0, 1, 1000, /*prefix_length=*/2000);
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(2, 0, 0, 2));
+}
+
+TEST_F(FleetGeneratorTest, JobsThatAPartitionBroughtHomeSpreadAgainAndThenStay) {
+  for (uint32_t index = 1; index < kStationCount; ++index) network_.PartitionNodes(0, index);
+  for (auto& station : stations_) station->engine.row_time = milliseconds(50);
+  scheduler_.RunFor(seconds(5));
+  StartJobs(0, 24);
+  network_.HealPartitions();
+  scheduler_.RunFor(seconds(15));
+  EXPECT_THAT(CountEngineJobs(), Each(::testing::AllOf(::testing::Ge(4), ::testing::Le(12))));
+  const size_t start_count = stations_[1]->engine.started_ids.size();
+  ExpectFullAnswers(0);
+  EXPECT_EQ(stations_[0]->engine.started_ids.size(), 24);
+  EXPECT_LE(stations_[1]->engine.started_ids.size(), start_count + 2);
+}
+
+TEST_F(FleetGeneratorTest, StationThatKeepsItsPromptsDelegatesNothingAndStillHosts) {
+  options_.keep_prompts_local = true;
+  StartStation(0);
+  scheduler_.RunFor(seconds(2));
+  StartJobs(1, 4);
+  ASSERT_THAT(CountEngineJobs(), ElementsAre(1, 2, 1, 0));
+  ExpectFullAnswers(1);
+  StartJobs(0, 20, 3000);
+  InferenceJob job{"continued", {1, 2, 3}, 2, {.max_token_count = 3000, .top_logprob_count = 0}};
+  job.last_station_name = "b";
+  stations_[0]->recorder.answers["continued"] = {3};
+  stations_[0]->fleet.StartJob(job);
+  scheduler_.RunFor(seconds(10));
+  PauseEngine(0);
+  scheduler_.RunFor(seconds(10));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(21, 0, 0, 0));
+  EXPECT_FALSE(GetStatus(0).HasWorkingPeer());
 }
 
 TEST_F(FleetGeneratorTest, RandomFaultsChangeNoAnswer) {

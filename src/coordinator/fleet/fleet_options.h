@@ -20,11 +20,14 @@ struct FleetOptions {
     return std::min<uint64_t>(max_session_token_count, codec.GetContextLength());
   }
 
+  std::string station_name;
   // By peer index of the transport.
   std::vector<std::string> peer_names;
   // Where the search among equally good peers starts, so that stations choose different ones.
   uint32_t first_peer_index = 0;
 
+  uint32_t coordinator_id = 0;
+  uint32_t coordinator_count = 1;
   uint64_t process_id = 0;  // Differs after each start.
   Digest station_secret{};  // Hides the users' names from peers.
 
@@ -38,6 +41,7 @@ struct FleetOptions {
   uint32_t min_local_job_count = station::kDefaultMinLocalJobCount;
   // A coordinator accepts a peer's job only while it runs fewer jobs than this; 0 accepts none.
   uint32_t max_hosting_job_count = station::kDefaultMaxHostingJobCount;
+  bool keep_prompts_local = false;  // Delegates no job. Hosting is unaffected.
 };
 
 }  // namespace codedlm::coordinator

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/fleet/job_placement.h"
 #include "sampling/token_sampler.h"
 
 namespace codedlm::coordinator {
@@ -45,18 +44,39 @@ void JobHost::StartJob(uint32_t peer_index, const proto::FleetJob& message, bool
   if (!job || CountJobBlocks(*job) > free_block_count) {
     return SendReturn(peer_index, message.job_id());
   }
-  // A restarted peer reuses job ids, and must not get the late tokens of its earlier jobs.
-  job->request_id = fmt::format("hosted-{}", ++started_job_count_);
-  job->cache_scope = fmt::format("station {} {}", options_.peer_names[peer_index],
-                                 FormatHex(ComputeDigest(ViewBytes(message.cache_scope()))));
-  jobs_[job->request_id] = {peer_index, message.job_id(), CountJobBlocks(*job), started_job_count_};
+  const auto qualify_name = [&](std::string_view kind, const std::string& name) {
+    return fmt::format("{} {} {}", kind, options_.peer_names[peer_index],
+                       FormatHex(ComputeDigest(ViewBytes(name))));
+  };
+  // A standby finds a job's cache state by this id. Without a key the id is unique, because a
+  // restarted peer reuses job ids, and must not get the late tokens of its earlier jobs.
+  ++started_job_count_;
+  job->request_id = message.job_key().empty() ? fmt::format("hosted-{}", started_job_count_)
+                                              : qualify_name("hosted", message.job_key());
+  job->cache_scope = qualify_name("station", message.cache_scope());
+  jobs_[job->request_id] = {peer_index, message.job_id(), CountJobBlocks(*job), started_job_count_,
+                            static_cast<uint32_t>(job->tokens.size() - job->prompt_token_count)};
+  prefixes_.AddPrompt(options_.namer, job->tokens);
   engine_.StartJob(*std::move(job));
 }
 
-void JobHost::StopJob(uint32_t peer_index, uint64_t job_id) {
-  const auto position = std::find_if(jobs_.begin(), jobs_.end(), [&](const auto& entry) {
+JobHost::HostedJobs::iterator JobHost::FindJob(uint32_t peer_index, uint64_t job_id) {
+  return std::ranges::find_if(jobs_, [&](const auto& entry) {
     return entry.second.peer_index == peer_index && entry.second.job_id == job_id;
   });
+}
+
+void JobHost::SetStandby(uint32_t peer_index, const proto::FleetStandby& message) {
+  const auto position = FindJob(peer_index, message.job_id());
+  if (position == jobs_.end()) return;
+  const uint32_t id = message.coordinator_id();
+  const bool exists = message.has_coordinator_id() && id < options_.coordinator_count &&
+                      id != options_.coordinator_id;
+  engine_.SetStandby(position->first, exists ? std::optional(id) : std::nullopt);
+}
+
+void JobHost::StopJob(uint32_t peer_index, uint64_t job_id) {
+  const auto position = FindJob(peer_index, job_id);
   if (position == jobs_.end()) return;
   engine_.StopJob(position->first);
   jobs_.erase(position);
@@ -94,6 +114,9 @@ void JobHost::ForwardTokens(const std::vector<GeneratedToken>& tokens) {
     const auto position = jobs_.find(token.request_id);
     if (position == jobs_.end()) continue;
     HostedJob& hosted = position->second;
+    // An earlier run of the job has the same tokens, so only the index of a late one matters.
+    if (token.answer_index != hosted.next_answer_index) continue;
+    ++hosted.next_answer_index;
     proto::FleetTokens::Token& entry = *messages[hosted.peer_index].mutable_tokens()->add_tokens();
     entry.set_job_id(hosted.job_id);
     entry.set_answer_index(token.answer_index);
@@ -104,7 +127,7 @@ void JobHost::ForwardTokens(const std::vector<GeneratedToken>& tokens) {
       entry.add_logprob_tokens(logprob.token);
       entry.add_logprobs(logprob.logprob);
     }
-    if (token.finish_reason) jobs_.erase(position);
+    if (token.finish_reason) StopJob(hosted.peer_index, hosted.job_id);  // Releases its standby.
   }
   for (const auto& [peer_index, message] : messages) {
     peers_.SendFrame(peer_index, {.header = message.SerializeAsString()});

@@ -8,6 +8,7 @@
 #include "base/transport.h"
 #include "coordinator/fleet/fleet.pb.h"
 #include "coordinator/fleet/fleet_options.h"
+#include "coordinator/fleet/job_placement.h"
 #include "coordinator/generator/generator.h"
 
 namespace codedlm::coordinator {
@@ -16,8 +17,10 @@ namespace codedlm::coordinator {
 // one on: the home station can restart a job anywhere from its own log.
 class JobHost {
  public:
-  JobHost(const FleetOptions& options, Transport& peers, Generator& engine)
-      : options_(options), peers_(peers), engine_(engine) {}
+  // Adds the prompts of its jobs to `prefixes`.
+  JobHost(const FleetOptions& options, Transport& peers, Generator& engine,
+          SharedPrefixes& prefixes)
+      : options_(options), peers_(peers), engine_(engine), prefixes_(prefixes) {}
 
   uint32_t GetJobCount() const { return jobs_.size(); }
   uint32_t CountJobs(uint32_t peer_index) const;
@@ -28,6 +31,7 @@ class JobHost {
   // unless `has_room`.
   void StartJob(uint32_t peer_index, const proto::FleetJob& message, bool has_room,
                 uint32_t free_block_count);
+  void SetStandby(uint32_t peer_index, const proto::FleetStandby& message);
   void StopJob(uint32_t peer_index, uint64_t job_id);
   // Stops the peer's jobs, and tells it so.
   void ReturnJobs(uint32_t peer_index);
@@ -42,8 +46,11 @@ class JobHost {
     uint64_t job_id = 0;
     uint32_t block_count = 0;
     uint64_t start_index = 0;  // Higher for a later job.
+    uint32_t next_answer_index = 0;
   };
+  using HostedJobs = std::map<std::string, HostedJob>;  // By the engine's request id.
 
+  HostedJobs::iterator FindJob(uint32_t peer_index, uint64_t job_id);
   // Returns nullopt if the job is invalid, or has a parameter that this version lacks.
   std::optional<InferenceJob> ReadJob(const proto::FleetJob& message) const;
   void SendReturn(uint32_t peer_index, uint64_t job_id);
@@ -51,7 +58,8 @@ class JobHost {
   const FleetOptions& options_;
   Transport& peers_;
   Generator& engine_;
-  std::map<std::string, HostedJob> jobs_;  // By the engine's request id.
+  SharedPrefixes& prefixes_;
+  HostedJobs jobs_;
   uint64_t started_job_count_ = 0;
 };
 

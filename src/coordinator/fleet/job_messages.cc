@@ -11,15 +11,15 @@ namespace {
 
 constexpr size_t kMaxPeerErrorSize = 2048;
 
-// A scope names a user, and a peer knows the candidates. The digest differs for each pair of
+// A scope names a user, and a peer knows the candidates. A pseudonym differs for each pair of
 // stations, and only the holder of `secret` can compute it.
-Digest ComputeScopeDigest(const Digest& secret, const std::string& peer_name,
-                          const std::string& cache_scope) {
-  const std::string text = fmt::format("delegated cache scope {} {}", peer_name, cache_scope);
+std::string ComputePseudonym(const Digest& secret, std::string_view kind,
+                             const std::string& peer_name, const std::string& name) {
+  const std::string text = fmt::format("delegated {} {} {}", kind, peer_name, name);
   Digest digest{};
   CODEDLM_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(), ViewBytes(text).data(),
                      text.size(), digest.data(), nullptr) != nullptr);
-  return digest;
+  return std::string(ViewText(digest));
 }
 
 }  // namespace
@@ -33,8 +33,10 @@ proto::FleetMessage MakeStartMessage(const InferenceJob& job, uint64_t job_id,
   start.mutable_tokens()->Add(job.tokens.begin(), job.tokens.end());
   start.set_prompt_token_count(job.prompt_token_count);
   start.set_parameters(sampling::EncodeInferenceParameters(job.parameters));
-  start.set_cache_scope(std::string(ViewText(ComputeScopeDigest(
-      options.station_secret, options.peer_names[peer_index], job.cache_scope))));
+  const std::string& peer_name = options.peer_names[peer_index];
+  start.set_cache_scope(
+      ComputePseudonym(options.station_secret, "cache scope", peer_name, job.cache_scope));
+  start.set_job_key(ComputePseudonym(options.station_secret, "request", peer_name, job.request_id));
   return message;
 }
 

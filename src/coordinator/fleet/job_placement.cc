@@ -1,6 +1,7 @@
 #include "coordinator/fleet/job_placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <numeric>
 #include <tuple>
@@ -13,8 +14,39 @@ namespace codedlm::coordinator {
 namespace {
 
 constexpr size_t kMaxHistoryPromptCount = 64;
+constexpr size_t kMaxSharedPrefixCount = 16;
+// A pass takes as long as this many rows in addition to its own; see journal/surge.md.
+constexpr uint32_t kPassOverheadRowCount = 2;
 
 using Placement = std::vector<std::optional<size_t>>;
+
+// Returns a name for each leading block of `tokens` that lies within a shared prefix.
+std::vector<uint64_t> ListSharedBlockNames(const BlockNamer& namer,
+                                           std::span<const TokenId> tokens) {
+  const Digest scope_key = namer.ComputeScopeKey("");
+  size_t size = 0;
+  while (size + model::kBlockPositions <= tokens.size() &&
+         namer.SelectScopeKey(scope_key, tokens.first(size + model::kBlockPositions)) !=
+             scope_key) {
+    size += model::kBlockPositions;
+  }
+  std::vector<Digest> digests;
+  namer.ExtendNames(scope_key, tokens.first(size), digests);
+  std::vector<uint64_t> names;
+  for (const Digest& digest : digests) names.push_back(DigestHash()(digest));
+  return names;
+}
+
+// Counts the leading tokens of `job` that `target` has computed for other coordinators' jobs.
+uint32_t CountReportedTokens(const PlacementTarget& target, const InferenceJob& job,
+                             std::span<const uint64_t> shared_names) {
+  const auto last_shared =
+      std::find_first_of(shared_names.rbegin(), shared_names.rend(),
+                         target.shared_prefix_names.begin(), target.shared_prefix_names.end());
+  const uint32_t shared_count = (shared_names.rend() - last_shared) * model::kBlockPositions;
+  const auto earlier = job.cached_token_counts.find(target.station_name);
+  return std::max(shared_count, earlier == job.cached_token_counts.end() ? 0 : earlier->second);
+}
 
 // Bin packing: each job goes where it adds the fewest tokens, within a limit per target.
 class PlacementPlanner {
@@ -22,27 +54,31 @@ class PlacementPlanner {
   PlacementPlanner(std::span<const InferenceJob* const> jobs,
                    std::span<const PlacementTarget> targets, const BlockNamer& namer)
       : jobs_(jobs), targets_(targets), job_order_(jobs.size()) {
-    for (const InferenceJob* job : jobs)
-      prompts_.emplace_back(namer, job->cache_scope, job->tokens);
-    for (const PlacementTarget& target : targets) {
-      TargetLoad& load = initial_loads_.emplace_back(TargetLoad{target.pending_token_count});
-      for (size_t job = 0; job < jobs.size(); ++job) {
-        load.added_counts.push_back(target.prompts->CountUncachedTokens(prompts_[job]) +
-                                    EstimateAnswerTokenCount(*jobs[job]));
+    for (const PlacementTarget& target : targets)
+      initial_loads_.push_back({target.pending_token_count});
+    for (const InferenceJob* job : jobs) {
+      const PromptNames& prompt = prompts_.emplace_back(namer, job->cache_scope, job->tokens);
+      const std::vector<uint64_t> shared_names = ListSharedBlockNames(namer, job->tokens);
+      for (size_t target = 0; target < targets.size(); ++target) {
+        const uint32_t uncached_count = std::min<size_t>(
+            targets[target].prompts->CountUncachedTokens(prompt),
+            job->tokens.size() - CountReportedTokens(targets[target], *job, shared_names));
+        initial_loads_[target].added_counts.push_back(uncached_count +
+                                                      EstimateAnswerTokenCount(*job));
       }
     }
-    for (size_t job = 0; job < jobs.size(); ++job) lowest_totals_.push_back(FindLowestTotal(job));
+    for (size_t job = 0; job < jobs.size(); ++job) lowest_times_.push_back(FindLowestTime(job));
     SortJobs();
   }
 
-  // Returns nullopt if a job would raise every target that has room above `token_limit`.
-  std::optional<Placement> PackJobs(uint64_t token_limit) const {
+  // Returns nullopt if a job would raise every target that has room above `time_limit`.
+  std::optional<Placement> PackJobs(double time_limit) const {
     Placement placement(jobs_.size());
     std::vector<TargetLoad> loads = initial_loads_;
     for (const size_t job : job_order_) {
-      if (!ChooseTarget(loads, job, UINT64_MAX)) continue;
+      if (!ChooseTarget(loads, job, INFINITY)) continue;
       // A job that exceeds the limit anywhere must not raise the limit for the others.
-      placement[job] = ChooseTarget(loads, job, std::max(token_limit, lowest_totals_[job]));
+      placement[job] = ChooseTarget(loads, job, std::max(time_limit, lowest_times_[job]));
       if (!placement[job]) return std::nullopt;
       AddJob(loads[*placement[job]], job);
     }
@@ -74,36 +110,36 @@ class PlacementPlanner {
 
   bool HasRoom(size_t target, const TargetLoad& load, size_t job) const {
     const PlacementTarget& limits = targets_[target];
-    const sampling::InferenceParameters& parameters = jobs_[job]->parameters;
     return load.placed_job_count < limits.free_job_count &&
            load.placed_block_count + CountJobBlocks(*jobs_[job]) <= limits.free_block_count &&
-           jobs_[job]->GetMaxTotalTokenCount() <= limits.max_total_token_count &&
-           ((!parameters.IsMasked() && !parameters.IsValidated()) || !limits.mask_version ||
-            parameters.mask_version == *limits.mask_version);
+           limits.CanRun(*jobs_[job]);
   }
 
-  // The lowest token count of a target that gets only `job`.
-  uint64_t FindLowestTotal(size_t job) const {
-    uint64_t lowest_total = UINT64_MAX;
+  // The time of `target` once it has `job` too.
+  double EstimateTime(size_t target, const TargetLoad& load, size_t job) const {
+    return targets_[target].EstimateTime(load.token_count + load.added_counts[job],
+                                         EstimateAnswerTokenCount(*jobs_[job]));
+  }
+
+  // The lowest time of a target that gets only `job`.
+  double FindLowestTime(size_t job) const {
+    double lowest_time = INFINITY;
     for (size_t target = 0; target < targets_.size(); ++target) {
       const TargetLoad& load = initial_loads_[target];
-      if (!HasRoom(target, load, job)) continue;
-      lowest_total = std::min(lowest_total, load.token_count + load.added_counts[job]);
+      if (HasRoom(target, load, job))
+        lowest_time = std::min(lowest_time, EstimateTime(target, load, job));
     }
-    return lowest_total;
+    return lowest_time;
   }
 
   std::optional<size_t> ChooseTarget(const std::vector<TargetLoad>& loads, size_t job,
-                                     uint64_t token_limit) const {
+                                     double time_limit) const {
     const auto get_cost = [&](size_t target) {
-      return std::pair(loads[target].added_counts[job], loads[target].token_count);
+      return std::pair(loads[target].added_counts[job], EstimateTime(target, loads[target], job));
     };
     std::optional<size_t> best_target;
     for (size_t target = 0; target < loads.size(); ++target) {
-      const TargetLoad& load = loads[target];
-      if (!HasRoom(target, load, job) || load.token_count + load.added_counts[job] > token_limit) {
-        continue;
-      }
+      if (!HasRoom(target, loads[target], job) || get_cost(target).second > time_limit) continue;
       if (!best_target || get_cost(target) < get_cost(*best_target)) best_target = target;
     }
     return best_target;
@@ -125,7 +161,7 @@ class PlacementPlanner {
   std::span<const PlacementTarget> targets_;
   std::vector<size_t> job_order_;
   std::vector<PromptNames> prompts_;       // By job.
-  std::vector<uint64_t> lowest_totals_;    // By job.
+  std::vector<double> lowest_times_;       // By job.
   std::vector<TargetLoad> initial_loads_;  // By target.
 };
 
@@ -140,9 +176,38 @@ uint32_t CountJobBlocks(const InferenceJob& job) {
   return CountReservedBlocks(job.GetMaxTotalTokenCount());
 }
 
-void PromptHistory::AddPrompt(PromptNames prompt) {
+void PromptHistory::AddPrompt(PromptNames prompt, uint64_t job_id) {
   prompts_.push_back(std::move(prompt));
-  if (prompts_.size() > kMaxHistoryPromptCount) prompts_.erase(prompts_.begin());
+  job_ids_.push_back(job_id);
+  if (prompts_.size() > kMaxHistoryPromptCount) RemovePrompt(job_ids_.front());
+}
+
+void PromptHistory::RemovePrompt(uint64_t job_id) {
+  const auto position = std::ranges::find(job_ids_, job_id);
+  if (position == job_ids_.end()) return;
+  prompts_.erase(prompts_.begin() + (position - job_ids_.begin()));
+  job_ids_.erase(position);
+}
+
+void SharedPrefixes::AddPrompt(const BlockNamer& namer, std::span<const TokenId> tokens) {
+  const std::vector<uint64_t> names = ListSharedBlockNames(namer, tokens);
+  if (names.empty()) return;
+  std::erase(names_, names.back());
+  names_.push_back(names.back());
+  if (names_.size() > kMaxSharedPrefixCount) names_.erase(names_.begin());
+}
+
+bool PlacementTarget::CanRun(const InferenceJob& job) const {
+  const sampling::InferenceParameters& parameters = job.parameters;
+  return free_job_count > 0 && CountJobBlocks(job) <= free_block_count &&
+         job.GetMaxTotalTokenCount() <= max_total_token_count &&
+         ((!parameters.IsMasked() && !parameters.IsValidated()) || !mask_version ||
+          parameters.mask_version == *mask_version);
+}
+
+double PlacementTarget::EstimateTime(uint64_t token_count, uint32_t answer_token_count) const {
+  return slowness *
+         static_cast<double>(token_count + uint64_t{kPassOverheadRowCount} * answer_token_count);
 }
 
 std::vector<std::optional<size_t>> PlanPlacement(std::span<const InferenceJob* const> jobs,
@@ -150,8 +215,9 @@ std::vector<std::optional<size_t>> PlanPlacement(std::span<const InferenceJob* c
                                                  const BlockNamer& namer) {
   const PlacementPlanner planner(jobs, targets, namer);
   // Success is not monotonic in the limit, so a binary search could miss the lowest one.
-  for (uint64_t token_limit = model::kBlockPositions;; token_limit += token_limit / 32) {
-    if (std::optional<Placement> placement = planner.PackJobs(token_limit)) return *placement;
+  for (uint64_t time_limit = model::kBlockPositions;; time_limit += time_limit / 64) {
+    if (std::optional<Placement> placement = planner.PackJobs(static_cast<double>(time_limit)))
+      return *placement;
   }
 }
 

@@ -92,6 +92,25 @@ TEST_F(JobPlacementTest, PromptOfAnotherUserAttractsAJobOnlyWithinASharedPrefix)
   EXPECT_THAT(PlanJobs(), ElementsAre(1));
 }
 
+TEST_F(JobPlacementTest, JobFollowsTheStationOfAnEarlierTurn) {
+  AddTargets(2);
+  AddJobs(1, 1, 1024);
+  targets_[1].station_name = "south";
+  targets_[1].pending_token_count = 400;
+  EXPECT_THAT(PlanJobs(), ElementsAre(0));
+  jobs_[0].cached_token_counts = {{"south", 1000}};
+  EXPECT_THAT(PlanJobs(), ElementsAre(1));
+}
+
+TEST_F(JobPlacementTest, IdleSlowTargetGetsAJobOnlyWhenTheFastOneWouldBeSlower) {
+  AddTargets(2);
+  targets_[0].slowness = 2.1;
+  AddJobs(4, 1, 0);
+  EXPECT_THAT(CountJobsByTarget(), ElementsAre(0, 4));
+  AddJobs(1, 1, 0);
+  EXPECT_THAT(CountJobsByTarget(), ElementsAre(1, 4));
+}
+
 TEST_F(JobPlacementTest, JobWithoutRoomGetsNoTarget) {
   AddTargets(1, /*pending_token_count=*/uint64_t{1} << 40);
   targets_[0].free_job_count = 2;

@@ -43,6 +43,10 @@ struct InferenceJob {
   // Jobs reuse each other's cache only within one scope, apart from the operator's shared prefixes.
   std::string cache_scope;
   uint32_t crash_count = 0;  // See kIsolationCrashCount.
+  // These two only guide the choice among stations.
+  std::string last_station_name;  // Computed the last of `tokens`; empty if unknown.
+  // By station name: the leading tokens that it has computed for an earlier request of the scope.
+  std::map<std::string, uint32_t> cached_token_counts;
 
   bool operator==(const InferenceJob&) const = default;
 };
@@ -61,6 +65,7 @@ struct GeneratedToken {
   std::optional<sampling::FinishReason> finish_reason;  // Set for the last token of the answer.
   sampling::TokenLogprobs logprobs;                     // Empty unless the job asks for them.
   std::string error;                                    // For FinishReason::kError.
+  std::string station_name;  // Where it was computed. Empty at a station that can have no peers.
 };
 
 // Totals since the process started.
@@ -145,6 +150,7 @@ struct GeneratorStatus {
   std::set<std::string> delegated_request_ids;
   // The longest job, prompt and answer together, that a peer station would accept now; 0 if none.
   uint32_t max_delegation_token_count = 0;
+  uint32_t free_delegation_slot_count = 0;  // How many more jobs peer stations would accept now.
 };
 
 // What the request log knows about this coordinator's lag.

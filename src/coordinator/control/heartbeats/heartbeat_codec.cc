@@ -44,6 +44,7 @@ proto::HeartbeatGenerator EncodeGeneratorStatus(const GeneratorStatus& status) {
   proto::HeartbeatGenerator message;
   message.set_pause_reason(status.pause_reason);
   message.set_max_delegation_token_count(status.max_delegation_token_count);
+  message.set_free_delegation_slot_count(status.free_delegation_slot_count);
   for (const DeviceReport& report : status.devices) {
     proto::HeartbeatDevice& device = *message.add_devices();
     device.set_state(static_cast<uint32_t>(report.state));
@@ -90,6 +91,7 @@ GeneratorStatus DecodeGeneratorStatus(const proto::HeartbeatGenerator& message) 
   GeneratorStatus status;
   status.pause_reason = message.pause_reason();
   status.max_delegation_token_count = message.max_delegation_token_count();
+  status.free_delegation_slot_count = message.free_delegation_slot_count();
   for (const auto& device : message.devices()) status.devices.push_back(DecodeDeviceReport(device));
   status.shard_count = message.shard_count();
   status.running_job_count = message.running_job_count();

@@ -16,6 +16,31 @@ constexpr size_t kMaxJobsPerCommit =
 // The majority reassigns a cut-off owner's requests, and 5 s later admits prompts into its part of
 // the devices' memory. Its jobs must have unpinned their blocks by then.
 constexpr Duration kCutOffSuspensionDelay = std::chrono::seconds(3);
+constexpr size_t kMaxComparedRequestCount = 16;
+
+// Returns InferenceJob::cached_token_counts, from the latest finished requests of the user. Every
+// replica has those, so a conversation finds its cache whichever coordinator owns the next turn.
+std::map<std::string, uint32_t> CountCachedTokens(const StationState& state,
+                                                  const RequestSpec& spec) {
+  std::map<std::string, uint32_t> counts;
+  const auto history = state.GetUserHistories().find(spec.user);
+  if (history == state.GetUserHistories().end()) return counts;
+  const StationState::RequestOrder& finished = history->second.finished_requests;
+  auto position = finished.rbegin();
+  for (size_t index = 0; index < std::min(finished.size(), kMaxComparedRequestCount); ++index) {
+    const RequestRecord& earlier = *position++->second->record;
+    if (earlier.station_names.empty() || earlier.spec.cache_partition != spec.cache_partition)
+      continue;
+    auto [end, earlier_end] = std::ranges::mismatch(spec.prompt, earlier.spec.prompt);
+    if (earlier_end == earlier.spec.prompt.end()) {
+      end =
+          std::mismatch(end, spec.prompt.end(), earlier.answer.begin(), earlier.answer.end()).first;
+    }
+    uint32_t& count = counts[earlier.station_names.back()];
+    count = std::max<uint32_t>(count, end - spec.prompt.begin());
+  }
+  return counts;
+}
 
 }  // namespace
 
@@ -126,7 +151,8 @@ void JobRunner::StartJob(const RequestEntry& entry) {
                       .start_time = loop_.GetTime(),
                       .output = {.answer = request.answer,
                                  .logprobs = request.logprobs,
-                                 .cached_prompt_token_count = request.cached_prompt_token_count}});
+                                 .cached_prompt_token_count = request.cached_prompt_token_count,
+                                 .station_names = request.station_names}});
   PublishRunningRequests();
   InferenceJob job{.request_id = request.id,
                    .tokens = spec.prompt,
@@ -134,7 +160,9 @@ void JobRunner::StartJob(const RequestEntry& entry) {
                    .parameters = spec.parameters,
                    .submission_order = static_cast<uint64_t>(entry.spec_revision),
                    .cache_scope = spec.GetCacheScope(),
-                   .crash_count = static_cast<uint32_t>(entry.run_record.crashes.crashes.size())};
+                   .crash_count = static_cast<uint32_t>(entry.run_record.crashes.crashes.size()),
+                   .cached_token_counts = CountCachedTokens(mirror_.GetState(), spec)};
+  if (!request.station_names.empty()) job.last_station_name = request.station_names.back();
   job.tokens.insert(job.tokens.end(), request.answer.begin(), request.answer.end());
   generator_.StartJob(std::move(job));
 }
@@ -156,6 +184,10 @@ void JobRunner::AppendToken(Job& job, const GeneratedToken& token) {
   job.output_copies.ApplyChange(job.output, [&](Output& output) {
     if (output.answer.empty()) output.cached_prompt_token_count = token.cached_prompt_token_count;
     output.answer.push_back(token.token);
+    if (!token.station_name.empty()) {
+      std::erase(output.station_names, token.station_name);
+      output.station_names.push_back(token.station_name);
+    }
     output.logprobs.insert(output.logprobs.end(), token.logprobs.begin(), token.logprobs.end());
     if (token.finish_reason == sampling::FinishReason::kError) {
       output.outcome = RequestState::kInvalidAnswer;
@@ -211,9 +243,9 @@ void JobRunner::PlanJobCommit(Job& job, store::Transaction& transaction) const {
   size_t token_index = entry.record->answer.size();
   for (size_t count = 0;
        count < kMaxTokenRecordsPerCommit && token_index < job.output.answer.size(); ++count) {
-    transaction.puts.push_back(EncodeTokenRecord(*entry.record, job.output.answer,
-                                                 job.output.logprobs, token_index,
-                                                 job.output.cached_prompt_token_count));
+    transaction.puts.push_back(
+        EncodeTokenRecord(*entry.record, job.output.answer, job.output.logprobs, token_index,
+                          job.output.cached_prompt_token_count, job.output.station_names));
     token_index = RoundUp(token_index + 1, GetTokensPerRecord(*entry.record));
   }
   if (job.output.outcome && token_index >= job.output.answer.size()) {

@@ -36,6 +36,7 @@ class JobRunner {
     std::optional<RequestState> outcome;
     std::string outcome_reason;
     uint32_t cached_prompt_token_count = 0;
+    std::vector<std::string> station_names;
   };
   struct Job {
     // Whether its first or its last token awaits a commit.

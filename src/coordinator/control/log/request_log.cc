@@ -84,20 +84,20 @@ class ReplicatedRequestLog final : public RequestLog {
       return PostResult(std::move(on_done), Status(StatusCode::kUnavailable, kDrainedReason));
     }
     const Digest model_digest = spec.prompt_model_digest.value_or(options_.model_digest);
-    const std::string id =
-        idempotency_key.empty() ? MakeRequestId() : ComputeKeyDigest(spec.user, idempotency_key);
+    const std::shared_ptr<const ContinuedAnswer> continued = spec.continued_answer;
+    const std::string id = MakeSubmissionId(spec, idempotency_key);
     // With an id of its own, a request differs from an expired one with the same idempotency key.
-    const auto request = std::make_shared<const RequestRecord>(
-        RequestRecord{.id = idempotency_key.empty() ? id : MakeRequestId(),
-                      .spec = std::move(spec),
-                      .model_digest = model_digest,
-                      .created_unix_seconds = GetUnixSeconds()});
+    const auto request = std::make_shared<const RequestRecord>(RequestRecord{
+        .id = idempotency_key.empty() ? id : MakeRequestId(),
+        .spec = std::move(spec),
+        .model_digest = model_digest,
+        .created_unix_seconds = continued ? continued->created_unix_seconds : GetUnixSeconds()});
     Mutation submission = MakeSubmission(*request, id);
     RequireSameApiKey(mirror_.GetState(), request->spec.user, submission);
     const Status admission = CheckAdmission(*request);
     if (admission.IsOk())
       return StartSubmission(id, request, std::move(submission), std::move(on_done));
-    if (idempotency_key.empty()) {
+    if (idempotency_key.empty() && !continued) {
       ++counters_.rejected_requests;
       return PostResult(std::move(on_done), admission);
     }
@@ -399,6 +399,12 @@ class ReplicatedRequestLog final : public RequestLog {
     Hasher hasher;
     hasher.AddText("keyed").AddInteger(user.size()).AddText(user).AddText(idempotency_key);
     return FormatRequestId(hasher.FinishDigest());
+  }
+
+  // Repetitions of a submission get the same result, if they can be recognized.
+  std::string MakeSubmissionId(const RequestSpec& spec, const std::string& idempotency_key) {
+    if (spec.continued_answer) return spec.continued_answer->request_id;
+    return idempotency_key.empty() ? MakeRequestId() : ComputeKeyDigest(spec.user, idempotency_key);
   }
 
   // Returns `submission_id` itself if the mirror has no such request.

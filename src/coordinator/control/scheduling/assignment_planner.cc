@@ -342,7 +342,7 @@ class AssignmentPlanner {
     const uint32_t min_count = running_counts_[request.spec.user] + 2;
     std::vector<PlannedAssignment*> plans;
     for (PlannedAssignment& plan : plans_) {
-      if (plan.assignment.owner_id == owner_id &&
+      if (plan.assignment.owner_id == owner_id && loads_.IsLimited(owner_id, plan.GetRequest()) &&
           running_counts_[plan.GetRequest().spec.user] >= min_count) {
         plans.push_back(&plan);
       }

@@ -64,6 +64,8 @@ std::vector<PlannedOutcome> PlanOutcomes(const PlanningInput& input, const Progr
   std::vector<PlannedOutcome> outcomes;
   std::vector<const RequestEntry*> unread_entries;  // Without an owner, by submission.
   int64_t excess_count = -int64_t{input.options.GetMaxActiveRequestCount()};
+  for (const CoordinatorView& view : input.views)
+    excess_count -= std::ssize(view.report.generator.delegated_request_ids);
   for (const auto& [order, entry] : input.state.GetActiveRequests()) {
     const RequestRecord& request = *entry->record;
     if (auto cancellation = FindCancellationReason(input, request)) {

@@ -62,7 +62,7 @@ void OwnerBalancer::AdvanceTime(const StationState& state, std::span<const Coord
   speeds_.AdvanceTime(views, elapsed);
   TrackRequests(state, elapsed);
   TrackReadiness(views, elapsed);
-  MeasureOwners();
+  MeasureOwners(views);
   imbalance_age_ = ListImbalances(views).empty() ? Duration::zero() : imbalance_age_ + elapsed;
 }
 
@@ -115,11 +115,15 @@ void OwnerBalancer::TrackReadiness(std::span<const CoordinatorView> views, Durat
   }
 }
 
-void OwnerBalancer::MeasureOwners() {
+void OwnerBalancer::MeasureOwners(std::span<const CoordinatorView> views) {
   std::ranges::fill(owners_, Owner());
   for (const auto& [id, request] : requests_) {
     const std::optional<uint32_t> owner_id = request.assignment.owner_id;
     if (!owner_id || *owner_id >= owners_.size()) continue;
+    if (views[*owner_id].report.generator.delegated_request_ids.contains(id)) {
+      ++owners_[*owner_id].delegated_job_count;
+      continue;
+    }
     ++owners_[*owner_id].job_count;
     owners_[*owner_id].max_token_deficit =
         std::max(owners_[*owner_id].max_token_deficit, request.token_deficit);
@@ -240,7 +244,8 @@ std::optional<PlannedAssignment> OwnerBalancer::PlanPairMove(
   const int64_t standby_count =
       std::ranges::count(plans, Assignment{source_id, target_id}, &PlannedAssignment::assignment);
   if (is_prepared || candidates.empty() ||
-      standby_count * (std::ssize(owners_) - 1) > owners_[source_id].job_count)
+      standby_count * (std::ssize(owners_) - 1) >
+          owners_[source_id].job_count + owners_[source_id].delegated_job_count)
     return std::nullopt;
   return PlannedAssignment{candidates.front().entry, {source_id, target_id}};
 }

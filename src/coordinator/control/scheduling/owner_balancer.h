@@ -45,7 +45,8 @@ class OwnerBalancer {
     uint32_t move_count = 0;
   };
   struct Owner {
-    int64_t job_count = 0;
+    int64_t job_count = 0;  // Without those that run at peer stations.
+    int64_t delegated_job_count = 0;
     double max_token_deficit = 0;
   };
   struct Readiness {
@@ -61,7 +62,7 @@ class OwnerBalancer {
 
   void TrackRequests(const StationState& state, Duration elapsed);
   void TrackReadiness(std::span<const CoordinatorView> views, Duration elapsed);
-  void MeasureOwners();
+  void MeasureOwners(std::span<const CoordinatorView> views);
   bool CanTakeRequests(uint32_t id, const CoordinatorView& view) const;
   OwnerLoads MeasureLoad(uint32_t id, std::span<const PlannedAssignment> plans,
                          std::span<const CoordinatorView> views) const;

@@ -18,7 +18,10 @@ class OwnerLoads {
   void AddRequest(uint32_t owner_id, const RequestRecord& request);
   void RemoveRequest(uint32_t owner_id, const RequestRecord& request);
 
-  int64_t GetJobCount(uint32_t owner_id) const { return loads_[owner_id].job_count; }
+  // Includes the jobs that run at peer stations.
+  int64_t GetJobCount(uint32_t owner_id) const { return job_counts_[owner_id]; }
+  // Whether `request` counts towards a limit of its owner.
+  bool IsLimited(uint32_t owner_id, const RequestRecord& request) const;
   // Whether `request`, which is not counted, fits the owner's limit of jobs and its part of the
   // memory, and those of the whole station.
   bool HasRoom(uint32_t owner_id, const RequestRecord& request) const;
@@ -32,17 +35,19 @@ class OwnerLoads {
     // Whether every count is at most that of `limit` or of `earlier`.
     bool IsWithin(const Load& limit, const Load& earlier) const;
 
-    int64_t job_count = 0;
+    int64_t job_count = 0;  // Of those that satisfy IsLimited.
     // Without the jobs that run at peer stations.
     int64_t session_count = 0;
     int64_t block_count = 0;
   };
 
   void ChangeLoad(uint32_t owner_id, const RequestRecord& request, int64_t sign);
+  int64_t GetJobLimit(const CoordinatorView& owner) const;
 
   std::span<const CoordinatorView> views_;
   int64_t max_job_count_;
-  std::vector<Load> loads_;  // By coordinator id.
+  std::vector<Load> loads_;  // These two are by coordinator id.
+  std::vector<int64_t> job_counts_;
   Load total_;
 };
 

@@ -19,6 +19,7 @@ namespace codedlm::coordinator {
 inline constexpr Duration kMinRetentionPeriod = std::chrono::seconds(60);
 
 struct RequestLogOptions {
+  // Without the requests that run at peer stations.
   uint32_t GetMaxActiveRequestCount() const {
     return max_queued_requests + coordinator_count * max_jobs_per_owner;
   }

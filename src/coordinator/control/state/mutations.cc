@@ -11,6 +11,8 @@ namespace {
 using PlanResult = std::optional<Status>;
 
 constexpr size_t kMaxApiKeyCount = 10000;
+// A submission has at most 8 other operations.
+constexpr size_t kMaxContinuedTokenCount = (kMaxMutationOperations - 8) * kTokensPerRecord;
 
 // Adds `put` on the condition that its key is as the mirror has it.
 PlanResult PlanPut(const StationState& state, store::Transaction::Put put,
@@ -37,6 +39,18 @@ PlanResult PlanSpec(const StationState& state, RequestRecord request,
   // Version 0.4.0 would take the field for damage.
   if (state.GetClusterVersion() < kClusterVersion5) request.spec.cache_partition.clear();
   return PlanPut(state, EncodeSpec(request), transaction);
+}
+
+// A continued answer comes without log probabilities, so a request with those repeats all tokens.
+void PlanContinuedTokens(const RequestRecord& request, store::Transaction& transaction) {
+  const ContinuedAnswer* continued = request.spec.continued_answer.get();
+  if (continued == nullptr || request.spec.parameters.GetLogprobCount() > 0) return;
+  const size_t token_count = std::min(continued->tokens.size(), kMaxContinuedTokenCount);
+  for (size_t index = 0; index < token_count; index += kTokensPerRecord) {
+    transaction.puts.push_back(EncodeTokenRecord(request, continued->tokens, {}, index,
+                                                 /*cached_prompt_token_count=*/0,
+                                                 continued->station_names));
+  }
 }
 
 // Returns the digest of `submission` that the request `id` stores. A request whose id is its
@@ -71,6 +85,7 @@ Mutation MakeSubmission(const RequestRecord& request, const std::string& submiss
       return CheckRepeatedBody(*entry->record, submission_id, digests);
     if (state.GetClusterVersion() < stored.spec.min_cluster_version) return std::nullopt;
     if (PlanResult error = PlanSpec(state, stored, transaction)) return error;
+    PlanContinuedTokens(stored, transaction);
     if (state.GetClusterVersion() >= kClusterVersion5)
       transaction.puts.push_back(EncodeUndelivered(id));
     // Another replica may store the same idempotency key, with or without an index entry.

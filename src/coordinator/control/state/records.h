@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,6 +20,14 @@ namespace codedlm::coordinator {
 inline std::string FormatModelFingerprint(const Digest& model_digest) {
   return FormatHex(ByteView(model_digest).first(8));
 }
+
+// The start of an answer, as another station has committed it.
+struct ContinuedAnswer {
+  std::string request_id;
+  int64_t created_unix_seconds = 0;
+  std::vector<TokenId> tokens;             // None of them ends the answer.
+  std::vector<std::string> station_names;  // As in RequestRecord.
+};
 
 // The immutable part of a request. The caller has validated it against the model.
 struct RequestSpec {
@@ -42,6 +51,9 @@ struct RequestSpec {
   std::optional<Digest> prompt_model_digest;
   // For a submission: it waits, unacknowledged, until the cluster version has reached this one.
   uint32_t min_cluster_version = kClusterVersion4;
+  // For a submission without an idempotency key: the request gets this id and starts with these
+  // tokens, which the caller has authenticated. Those that are not stored are computed again.
+  std::shared_ptr<const ContinuedAnswer> continued_answer;
 };
 
 enum class RequestState {
@@ -83,6 +95,8 @@ struct RequestRecord {
   std::vector<sampling::TokenLogprob>
       logprobs;  // GetLogprobCount() entries for each token of `answer`.
   uint32_t cached_prompt_token_count = 0;
+  // The stations that have computed tokens of `answer`, ending with that of the last token.
+  std::vector<std::string> station_names;
   std::optional<uint32_t> owner_id;
   // For kRefused, kInvalidAnswer, and kCancelled by the station. For users.
   std::string outcome_reason;

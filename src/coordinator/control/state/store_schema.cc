@@ -249,7 +249,8 @@ Status DecodeAssignment(const store::KeyChange& change, Assignment& assignment,
 store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
                                           std::span<const TokenId> answer,
                                           std::span<const sampling::TokenLogprob> logprobs,
-                                          size_t token_index, uint32_t cached_prompt_token_count) {
+                                          size_t token_index, uint32_t cached_prompt_token_count,
+                                          std::span<const std::string> station_names) {
   const size_t token_record_size = GetTokensPerRecord(request);
   const size_t first_index = token_index - token_index % token_record_size;
   const auto tokens =
@@ -258,6 +259,7 @@ store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
   value.set_first_index(first_index);
   value.mutable_tokens()->Add(tokens.begin(), tokens.end());
   value.set_cached_prompt_token_count(cached_prompt_token_count);
+  for (const std::string& name : station_names) value.add_station_names(name);
   const size_t stride = request.spec.parameters.GetLogprobCount();
   for (const sampling::TokenLogprob& entry :
        logprobs.subspan(first_index * stride, tokens.size() * stride)) {
@@ -282,6 +284,7 @@ Status DecodeTokenRecord(const store::KeyChange& change, RequestRecord& request)
   request.answer.resize(value.first_index());
   request.answer.insert(request.answer.end(), value.tokens().begin(), value.tokens().end());
   request.cached_prompt_token_count = value.cached_prompt_token_count();
+  request.station_names.assign(value.station_names().begin(), value.station_names().end());
   return {};
 }
 

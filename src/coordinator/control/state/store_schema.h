@@ -126,7 +126,8 @@ store::Transaction::Put EncodeAssignment(std::string_view id, const Assignment& 
 store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
                                           std::span<const TokenId> answer,
                                           std::span<const sampling::TokenLogprob> logprobs,
-                                          size_t token_index, uint32_t cached_prompt_token_count);
+                                          size_t token_index, uint32_t cached_prompt_token_count,
+                                          std::span<const std::string> station_names = {});
 store::Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
                                       std::string_view outcome_reason = {});
 store::Transaction::Put EncodeUndelivered(std::string_view id);

@@ -21,7 +21,7 @@ struct Mutation {
   std::function<void(Status)> on_done;  // May be empty.
 };
 
-inline constexpr size_t kMaxMutationOperations = 8;
+inline constexpr size_t kMaxMutationOperations = 72;
 
 // Commits mutations in groups, and plans each one again until the mirror shows its result.
 class WriteQueue {
