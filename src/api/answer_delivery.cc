@@ -5,6 +5,7 @@
 #include "api/answer_format.h"
 #include "api/answer_serializer.h"
 #include "api/choice_formatter.h"
+#include "api/continuation.h"
 #include "api/request_summary.h"
 #include "base/json_lines.h"
 #include "net/http/gated_responder.h"
@@ -78,6 +79,10 @@ class AnswerStream final : public SlicedWriter {
         keep_alive_timer_(context.loop, kKeepAlivePeriod / 4, [this] { WriteKeepAlive(); }),
         subscription_(context.log.SubscribeToRequest(
             request_->id, [this](const coordinator::RequestUpdate& update) { OnUpdate(update); })) {
+    if (context.options.continuation_signer && call.request.headers.contains(kContinuationHeader) &&
+        !request_->HasLegacyMask()) {
+      continuation_.emplace(context.options.continuation_signer);
+    }
   }
 
  private:
@@ -85,7 +90,9 @@ class AnswerStream final : public SlicedWriter {
     const size_t index = formatter_.GetTokenCount();
     if (serializer_) {
       WriteChunkPart({});
-    } else if (index < first_token_index_) {
+    } else if (!continuation_update_.empty()) {
+      WriteText(std::exchange(continuation_update_, {}));
+    } else if (index < std::min(first_token_index_, committed_token_count_)) {
       formatter_.SkipTokens(*request_, index + 1);
     } else if (index < committed_token_count_) {
       StartChunk(index + 1);
@@ -110,7 +117,16 @@ class AnswerStream final : public SlicedWriter {
     is_finished_ = request_->IsFinished();
     pause_reason_ = update.pause_reason;
     progress_ = update.progress;
+    UpdateContinuation();
     ScheduleSlice();
+  }
+
+  // A client that does not read gets one larger update later.
+  void UpdateContinuation() {
+    if (!continuation_ || !continuation_update_.empty() || FindOutcomeError(*request_)) return;
+    if (const std::optional<Json> update = continuation_->TakeUpdate(*request_)) {
+      continuation_update_ = fmt::format(": continuation {}\n", FormatJson(*update));
+    }
   }
 
   void StartChunk(size_t end_index) {
@@ -128,7 +144,13 @@ class AnswerStream final : public SlicedWriter {
 
   void WriteOutcome() {
     RecordDeliveryOnReceipt(context_, user_, *responder_, *request_);
-    if (const std::optional<ApiError> error = FindOutcomeError(*request_)) {
+    std::optional<ApiError> error = FindOutcomeError(*request_);
+    if (!error && committed_token_count_ < first_token_index_) {
+      error = {400, "invalid_request",
+               fmt::format("Last-Event-ID is {}, but the answer has only {} tokens",
+                           first_token_index_, committed_token_count_)};
+    }
+    if (error) {
       WriteData(FormatJson(FormatError(*error)), "event: error\n");
       return responder_->FinishStream();
     }
@@ -197,6 +219,8 @@ class AnswerStream final : public SlicedWriter {
   std::string written_pause_reason_;
   coordinator::RequestProgress progress_;
   coordinator::RequestProgress written_progress_;
+  std::optional<ContinuationWriter> continuation_;
+  std::string continuation_update_;  // Precedes the tokens that it covers.
   PeriodicTimer keep_alive_timer_;
   coordinator::Subscription subscription_;
 };

@@ -30,6 +30,10 @@ Json FormatChunkEnvelope(const coordinator::ServedModel& model,
   return FormatEnvelope(model, record, is_chat ? "chat.completion.chunk" : "text_completion");
 }
 
+void AddStationNames(const coordinator::RequestRecord& record, Json& body) {
+  if (!record.station_names.empty()) body["computed_at"] = record.station_names;
+}
+
 }  // namespace
 
 std::optional<ApiError> FindOutcomeError(const coordinator::RequestRecord& record) {
@@ -50,6 +54,7 @@ std::optional<ApiError> FindOutcomeError(const coordinator::RequestRecord& recor
 Json FormatChunk(const coordinator::ServedModel& model, const coordinator::RequestRecord& record,
                  Json choice) {
   Json chunk = FormatChunkEnvelope(model, record);
+  if (!GetMember(choice, "finish_reason").is_null()) AddStationNames(record, chunk);
   chunk["choices"].push_back(std::move(choice));
   return chunk;
 }
@@ -83,6 +88,7 @@ Json FormatCompletion(const coordinator::ServedModel& model,
   }
   completion["choices"].push_back(std::move(choice));
   completion["usage"] = FormatUsage(record);
+  AddStationNames(record, completion);
   return completion;
 }
 
@@ -105,6 +111,7 @@ Json FormatRequestState(const coordinator::ServedModel& model,
       request::FormatReplayRequest(model.codec, record.spec.prompt, record.spec.parameters);
   state["error"] = error ? FormatError(*error)["error"] : Json();
   state["usage"] = FormatUsage(record);
+  AddStationNames(record, state);
   return state;
 }
 

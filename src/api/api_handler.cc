@@ -55,6 +55,7 @@ ApiHandler::ApiHandler(EventLoop& loop, TaskRunner& worker, coordinator::Request
     return FindRefusal(request, /*has_body=*/false, {});
   };
   AddRequestRoutes(context_, routes_);
+  AddContinuationRoutes(context_, routes_);
   AddStationRoutes(context_, routes_);
   AddKeyRoutes(context_, routes_);
   AddOperationRoutes(context_, routes_);

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "base/check_gate.h"
@@ -17,6 +18,8 @@ class RegistryReplica;
 }  // namespace codedlm::coordinator
 
 namespace codedlm::api {
+
+struct ContinuationSigner;
 
 struct ApiOptions {
   station::CoordinatorConfig config;
@@ -40,6 +43,11 @@ struct ApiOptions {
   std::function<bool(uint32_t id, uint32_t generation)> is_coordinator_replaced;
   // As HealthExchange::ListMembers.
   std::function<std::vector<coordinator::FleetMember>()> list_fleet_members;
+  // Null if the station has no peers, or keeps its prompts.
+  std::shared_ptr<const ContinuationSigner> continuation_signer;
+  // Returns the coordinator CA, as PEM, of the present peer with this name, or an empty string.
+  std::function<std::string(const std::string& name)> find_station_authority =
+      [](const std::string&) { return std::string(); };
   CheckGate gate = RunUnchecked;  // For the text of answers.
 };
 

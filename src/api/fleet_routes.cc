@@ -1,6 +1,8 @@
 #include "api/json_response.h"
+#include "api/peer_referrals.h"
 #include "api/route.h"
 #include "api/status_format.h"
+#include "coordinator/registry/registry_replica.h"
 #include "net/http/http_client.h"
 
 namespace codedlm::api {
@@ -30,9 +32,24 @@ Json FormatFleetMember(const coordinator::FleetMember& member, const net::HttpRe
   return body;
 }
 
+Json ListPeers(const ApiContext& context, const net::HttpRequest& request) {
+  if (context.options.config.keep_prompts_local) return Json::array();
+  const coordinator::RegistryReplica* registry = context.options.registry;
+  return FormatReferrals({context.options.list_fleet_members(),
+                          context.log.GetStationStatus().peer_stations,
+                          [&](const std::string& name) {
+                            return registry != nullptr && registry->IsMemberStation(name);
+                          },
+                          GetBearerToken(request)});
+}
+
 }  // namespace
 
 void AddFleetRoutes(const ApiContext& context, std::vector<Route>& routes) {
+  routes.push_back({"GET", "/v1/peers", Access::kUser, [&](const RouteCall& call) {
+                      call.responder->SendResponse(
+                          MakeJsonResponse({{"peers", ListPeers(context, call.request)}}));
+                    }});
   routes.push_back({"GET", "/v1/fleet", Access::kUser, [&](const RouteCall& call) {
                       Json stations = Json::array();
                       for (const coordinator::FleetMember& member :

@@ -122,14 +122,12 @@ Result<size_t> ParseLastEventId(const net::HttpRequest& request,
                                 const coordinator::RequestRecord& record) {
   const size_t token_count = record.answer.size();
   const std::string_view text = net::GetHeader(request.headers, "last-event-id");
-  size_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  const bool is_integer = error == std::errc() && end == text.end();
-  if (text.empty() || (is_integer && value <= token_count)) return value;
+  const std::optional<size_t> value = ReadLastEventId(request);
+  if (value && *value <= token_count) return *value;
   // After a disk's rollback, the client can have tokens that are still being computed again.
-  if (is_integer && !record.IsFinished() && value <= record.spec.parameters.max_token_count) {
+  if (value && !record.IsFinished() && *value <= record.spec.parameters.max_token_count) {
     return MakeError(StatusCode::kUnavailable,
-                     "Last-Event-ID is {}, but the answer has only {} tokens so far", value,
+                     "Last-Event-ID is {}, but the answer has only {} tokens so far", *value,
                      token_count);
   }
   return MakeParameterError("Last-Event-ID",
@@ -252,20 +250,12 @@ class RequestRoutes {
   }
 
   void SendRequestList(const RouteCall& call) const {
-    if (!call.responder->IsWritable() || RejectRevokedKey(call)) return;
+    if (!call.responder->IsWritable() || RejectRevokedKey(context_, call)) return;
     std::vector<coordinator::ListedRequest> requests = context_.log.ListRequests();
     std::erase_if(requests, [&](const coordinator::ListedRequest& listed) {
       return !IsVisible(*listed.request, call.user);
     });
     call.responder->SendResponse(MakeJsonResponse(FormatRequestList(requests)));
-  }
-
-  // Returns whether it has answered `call` with an error.
-  bool RejectRevokedKey(const RouteCall& call) const {
-    std::optional<net::HttpResponse> refusal = context_.find_key_refusal(call.request);
-    if (!refusal) return false;
-    call.responder->SendResponse(*std::move(refusal));
-    return true;
   }
 
   static void SendModelError(const RouteCall& call, const std::string& message) {
@@ -299,7 +289,7 @@ class RequestRoutes {
     context_.log.GetKeyedRequest(
         {.user = call.user, .body_digest = digests->exact, .former_body_digest = digests->former},
         key, guard_.WrapCallback([=, this](const Result<coordinator::SharedRequest>& request) {
-          if (RejectRevokedKey(call)) return;
+          if (RejectRevokedKey(context_, call)) return;
           if (request.IsOk()) return DeliverAnswer(call, *request);
           const bool is_unknown = request.GetStatus().GetCode() == StatusCode::kUnavailable;
           call.responder->SendResponse(is_unknown ? MakeErrorResponse(request.GetStatus())
@@ -314,7 +304,7 @@ class RequestRoutes {
     Status status = parsed.IsOk() ? FitToMemory(model, *parsed) : parsed.GetStatus();
     if (status.IsOk()) status = CheckNewStreamOffset(call.request, parsed->spec);
     if (!status.IsOk()) return RejectUnlessRepeated(call, digests, status);
-    if (RejectRevokedKey(call)) return;
+    if (RejectRevokedKey(context_, call)) return;
     if (digests) {
       parsed->spec.body_digest = digests->exact;
       parsed->spec.former_body_digest = digests->former;
@@ -325,7 +315,7 @@ class RequestRoutes {
         std::string(net::GetHeader(call.request.headers, "idempotency-key")),
         guard_.WrapCallback([this, call, kind, digest = model.digest](
                                 const Result<coordinator::SharedRequest>& request) {
-          if (RejectRevokedKey(call)) return;
+          if (RejectRevokedKey(context_, call)) return;
           if (request.IsOk()) return DeliverAnswer(call, *request);
           if (request.GetStatus().GetCode() == StatusCode::kNotFound) {
             return RepeatCompletion(call, kind, digest, request.GetStatus());
@@ -380,7 +370,7 @@ class RequestRoutes {
                                                         SuccessCallback on_success) {
     return guard_.WrapCallback([this, call, on_success = std::move(on_success)](
                                    const Result<coordinator::SharedRequest>& request) {
-      if (RejectRevokedKey(call)) return;
+      if (RejectRevokedKey(context_, call)) return;
       if (request.IsOk()) return on_success(*request);
       call.responder->SendResponse(MakeErrorResponse(request.GetStatus()));
     });
@@ -391,6 +381,21 @@ class RequestRoutes {
 };
 
 }  // namespace
+
+std::optional<size_t> ReadLastEventId(const net::HttpRequest& request) {
+  const std::string_view text = net::GetHeader(request.headers, "last-event-id");
+  size_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  return text.empty() || (error == std::errc() && end == text.end()) ? std::optional(value)
+                                                                     : std::nullopt;
+}
+
+bool RejectRevokedKey(const ApiContext& context, const RouteCall& call) {
+  std::optional<net::HttpResponse> refusal = context.find_key_refusal(call.request);
+  if (!refusal) return false;
+  call.responder->SendResponse(*std::move(refusal));
+  return true;
+}
 
 void AddRequestRoutes(ApiContext& context, std::vector<Route>& routes) {
   const auto requests = std::make_shared<RequestRoutes>(context);

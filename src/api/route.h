@@ -53,8 +53,15 @@ struct Route {
 // Returns the API key of `request`, or an empty string.
 std::string_view GetBearerToken(const net::HttpRequest& request);
 
+// Returns 0 without that header, and nullopt if it is no integer.
+std::optional<size_t> ReadLastEventId(const net::HttpRequest& request);
+
+// Applies find_key_refusal, and returns whether it has answered `call` with an error.
+bool RejectRevokedKey(const ApiContext& context, const RouteCall& call);
+
 // Each function appends one group of routes. `context` must outlive them.
 void AddRequestRoutes(ApiContext& context, std::vector<Route>& routes);
+void AddContinuationRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddStationRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddKeyRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddOperationRoutes(ApiContext& context, std::vector<Route>& routes);

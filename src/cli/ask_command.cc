@@ -84,7 +84,7 @@ Json MakeRequestBody(const AskOptions& options, const std::string& prompt) {
 // The only coordinator that the user named may be restarting.
 Status WaitForDiscovery(client::StationClient& client, Duration retry_timeout) {
   const auto deadline = std::chrono::steady_clock::now() + retry_timeout;
-  Status status = client.DiscoverCoordinators();
+  Status status = client.DiscoverStations();
   for (bool is_first_retry = true;
        status.GetCode() == StatusCode::kUnavailable && std::chrono::steady_clock::now() < deadline;
        is_first_retry = false) {
@@ -93,7 +93,7 @@ Status WaitForDiscovery(client::StationClient& client, Duration retry_timeout) {
                  client::ReplaceControlCharacters(status.GetMessage()));
     }
     std::this_thread::sleep_for(kDiscoveryRetryDelay);
-    status = client.DiscoverCoordinators();
+    status = client.DiscoverStations();
   }
   return status;
 }

@@ -1,5 +1,7 @@
 #include "client/answer_printer.h"
 
+#include <fmt/format.h>
+
 #include "client/station_client.h"
 #include "client/terminal_text.h"
 
@@ -43,6 +45,13 @@ void AnswerPrinter::PrintChunk(const Json& chunk) {
       PrintNotice("The answer is cut off: it reached --max-tokens or the end of the context.");
     }
   }
+  std::vector<std::string> station_names;
+  for (const Json& name : GetMember(chunk, "computed_at")) {
+    if (name.is_string()) station_names.push_back(name);
+  }
+  if (station_names.empty()) return;
+  FinishLine();
+  PrintNotice(fmt::format("Computed at {}.", fmt::join(station_names, ", ")));
 }
 
 void AnswerPrinter::PrintComment(std::string_view comment) {

@@ -33,7 +33,13 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
       {.retry_timeout = retry_timeout,
        .retries_overload = true,
        .on_notice = listener.on_notice,
-       .is_interrupted = [&] { return should_end_call(call); }});
+       .is_interrupted = [&] { return should_end_call(call); },
+       .peers = client.SelectOwnPeers(),
+       .starts_at_peer = client.IsStationDark(),
+       .on_peer_serving =
+           [&](const PeerStation& peer, const std::string&) {
+             listener.on_notice("the station does not answer; continuing at station " + peer.name);
+           }});
   Result<net::HttpResponse> submission = call.FetchResponse();
   is_acknowledged = call.HasStream();
   if (!is_acknowledged && listener.is_interrupted()) {
@@ -43,7 +49,7 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
                      "interrupted without an acknowledgement; the request may still run");
   }
   CODEDLM_ASSIGN_OR_RETURN(const net::HttpResponse response, std::move(submission));
-  if (!is_acknowledged) return ConvertErrorResponse(response, client.GetCurrentUrl());
+  if (!is_acknowledged) return ConvertErrorResponse(response, call.GetRoute().GetUrl());
   const std::string request_id(net::GetHeader(response.headers, "x-request-id"));
   Status outcome;
   const Status status = call.ReadStream([&](const StreamEvent& event) {
@@ -54,6 +60,7 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
     outcome = MakeError(StatusCode::kConflict, "the answer is incomplete: {}",
                         GetErrorMessage(event.data));
   });
+  if (const PeerStation* peer = call.GetRoute().GetPeer()) client.SwitchToPeer(*peer);
   if (!status.IsOk() && listener.is_interrupted()) {
     CODEDLM_RETURN_IF_ERROR(client.FetchJson({"DELETE", "/v1/requests/" + request_id})
                                 .GetStatus()

@@ -18,8 +18,9 @@ struct AnswerListener {
 };
 
 // Submits the streaming request `body` to `path` and reads its answer, resuming on the other
-// coordinators after a failure. Returns the id of the completed request. Fails if the request is
-// invalid, refused or cancelled, or if no coordinator serves it for `retry_timeout`.
+// coordinators after a failure, or at a peer station, to which `client` then switches. Returns the
+// id of the completed request. Fails if the request is invalid, refused or cancelled, or if no
+// coordinator serves it for `retry_timeout`.
 Result<std::string> ReadAnswer(StationClient& client, const std::string& path, const Json& body,
                                const AnswerListener& listener, Duration retry_timeout);
 

@@ -19,6 +19,9 @@ constexpr auto kStreamSilenceTimeout = std::chrono::milliseconds(2500);
 constexpr auto kMaxAcknowledgementTime = std::chrono::seconds(15);
 constexpr auto kRetryDelay = std::chrono::milliseconds(200);
 constexpr auto kOverloadRetryDelay = std::chrono::seconds(1);
+// A station whose coordinators all fail for this long is dark. An election is shorter.
+constexpr Duration kDarkTimeout = std::chrono::seconds(2);
+constexpr std::string_view kContinuationPrefix = "continuation ";
 
 Status MakeInterruptionError() { return {StatusCode::kConflict, "interrupted"}; }
 
@@ -32,7 +35,12 @@ bool HasFinishReason(const Json& chunk) {
 }  // namespace
 
 FailoverCall::FailoverCall(StationClient& client, net::HttpRequest request, FailoverOptions options)
-    : client_(client), request_(std::move(request)), options_(std::move(options)) {}
+    : client_(client),
+      request_(std::move(request)),
+      options_(std::move(options)),
+      route_(client, std::move(options_.peers), options_.starts_at_peer) {
+  if (route_.HasPeers()) request_.headers["x-continuation"] = "1";
+}
 
 Result<net::HttpResponse> FailoverCall::FetchResponse() {
   while (!options_.is_interrupted()) {
@@ -43,7 +51,7 @@ Result<net::HttpResponse> FailoverCall::FetchResponse() {
                                   ? IsWorthRetrying(*response)
                                   : response.GetStatus().GetCode() == StatusCode::kUnavailable;
     if (!is_transient ||
-        !PrepareRetry(response.IsOk() ? ConvertErrorResponse(*response, client_.GetCurrentUrl())
+        !PrepareRetry(response.IsOk() ? ConvertErrorResponse(*response, route_.GetUrl())
                                       : response.GetStatus())) {
       return response;
     }
@@ -52,7 +60,27 @@ Result<net::HttpResponse> FailoverCall::FetchResponse() {
 }
 
 Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
-  const net::ServerUrl url = client_.GetCurrentUrl();
+  Result<net::HttpResponse> response = SendRequest(request_);
+  const bool needs_continuation =
+      response.IsOk() && response->status == 404 && !continuation_.is_null();
+  if (needs_continuation) {
+    response =
+        SendRequest({"POST", "/v1/continuations", request_.headers, FormatJson(continuation_)});
+  }
+  const PeerStation* peer = route_.GetPeer();
+  if (peer == nullptr && !needs_continuation) return response;
+  if (!response.IsOk()) return Status(StatusCode::kUnavailable, response.GetStatus().GetMessage());
+  const std::string id(net::GetHeader(response->headers, "x-request-id"));
+  if (peer != nullptr && !id.empty()) options_.on_peer_serving(*peer, id);
+  // Another station may know the key or the request, or have room. An invalid request is final.
+  if (response->status == 200 || !id.empty() || (response->status == 400 && !is_acknowledged_))
+    return response;
+  return Status(StatusCode::kUnavailable,
+                ConvertErrorResponse(*response, route_.GetUrl()).GetMessage());
+}
+
+Result<net::HttpResponse> FailoverCall::SendRequest(const net::HttpRequest& request) {
+  const net::ServerUrl url = route_.GetUrl();
   // A whole answer has no keep-alive comments, so another call shows that the coordinator runs.
   const Clock::time_point start_time = Clock::now();
   Duration waiting_time{};
@@ -63,7 +91,7 @@ Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
     return true;
   };
   Result<std::unique_ptr<net::HttpCall>> result =
-      client_.StartRawCall(url, request_, should_keep_waiting);
+      client_.StartRawCall(url, request, should_keep_waiting);
   // A coordinator that failed after a long wait was serving the call. One that refused it was not.
   if (!result.IsOk() && waiting_time > kMaxAcknowledgementTime) failure_count_ = 0;
   CODEDLM_ASSIGN_OR_RETURN(auto call, std::move(result));
@@ -75,15 +103,42 @@ Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
     CODEDLM_ASSIGN_OR_RETURN(response.body, call->ReadBody(kMaxResponseBytes));
     return response;
   }
+  CODEDLM_RETURN_IF_ERROR(StartStream(std::move(call)));
+  return response;
+}
+
+Status FailoverCall::StartStream(std::unique_ptr<net::HttpCall> call) {
+  call->SetTimeout(kStreamSilenceTimeout);
+  // The first line has the continuation, so no acknowledged request lacks one.
+  unread_bytes_.clear();
+  while (route_.HasPeers() && !is_acknowledged_ && unread_bytes_.find('\n') == std::string::npos) {
+    CODEDLM_ASSIGN_OR_RETURN(const std::string bytes, call->ReadBodyPart());
+    if (bytes.empty() || unread_bytes_.size() > kMaxResponseBytes) break;
+    unread_bytes_ += bytes;
+  }
   stream_ = std::move(call);
-  stream_->SetTimeout(kStreamSilenceTimeout);
   is_acknowledged_ = true;
   request_.method = "GET";
-  request_.path =
-      fmt::format("/v1/requests/{}/stream", net::GetHeader(response.headers, "x-request-id"));
+  request_.path = fmt::format("/v1/requests/{}/stream",
+                              net::GetHeader(stream_->GetResponse().headers, "x-request-id"));
   request_.body.clear();
   request_.body.shrink_to_fit();
-  return response;
+  return {};
+}
+
+bool FailoverCall::UpdateContinuation(std::string_view comment) {
+  if (!comment.starts_with(kContinuationPrefix)) return false;
+  Result<Json> update = ParseJsonObject(comment.substr(kContinuationPrefix.size()));
+  if (!update.IsOk() || !GetMember(*update, "token_ids").is_array()) return true;
+  if (update->contains("ticket")) {
+    continuation_ = *std::move(update);
+  } else if (!continuation_.is_null()) {
+    Json tokens = std::move(continuation_["token_ids"]);
+    for (const Json& token : (*update)["token_ids"]) tokens.push_back(token);
+    continuation_.update(*update);
+    continuation_["token_ids"] = std::move(tokens);
+  }
+  return true;
 }
 
 bool FailoverCall::IsWorthRetrying(const net::HttpResponse& response) const {
@@ -94,13 +149,18 @@ bool FailoverCall::IsWorthRetrying(const net::HttpResponse& response) const {
 
 bool FailoverCall::PrepareRetry(const Status& failure) {
   if (++failure_count_ == 1) first_failure_time_ = Clock::now();
-  if (options_.is_interrupted() || (failure_count_ >= client_.GetUrlCount() &&
-                                    Clock::now() - first_failure_time_ >= options_.retry_timeout)) {
+  const Duration failure_time = Clock::now() - first_failure_time_;
+  const bool have_all_failed = failure_count_ >= client_.GetUrlCount();
+  const bool is_dark = have_all_failed && failure.GetCode() == StatusCode::kUnavailable &&
+                       failure_time >= std::min(kDarkTimeout, options_.retry_timeout);
+  const bool awaits_peer = is_dark && route_.HasPeers() && failure_count_ == client_.GetUrlCount();
+  if (options_.is_interrupted() ||
+      (have_all_failed && !awaits_peer && failure_time >= options_.retry_timeout)) {
     return false;
   }
   if (failure_count_ == 1)
     options_.on_notice(failure.GetMessage() + "; trying the next coordinator");
-  client_.SelectNextCoordinator();
+  route_.SelectNextCoordinator(is_dark);
   if (failure.GetCode() == StatusCode::kResourceExhausted) {
     std::this_thread::sleep_for(kOverloadRetryDelay);
   } else if (failure_count_ > 1) {
@@ -115,8 +175,22 @@ Status FailoverCall::ReadStream(const std::function<void(const StreamEvent&)>& o
     stream_.reset();
     if (status.GetCode() != StatusCode::kUnavailable || !PrepareRetry(status)) return status;
     CODEDLM_ASSIGN_OR_RETURN(const net::HttpResponse response, FetchResponse());
-    if (!HasStream()) return ConvertErrorResponse(response, client_.GetCurrentUrl());
+    if (!HasStream()) return ConvertErrorResponse(response, route_.GetUrl());
   }
+}
+
+Result<std::string> FailoverCall::ReadStreamBytes() {
+  std::string bytes = std::exchange(unread_bytes_, {});
+  if (bytes.empty()) {
+    CODEDLM_ASSIGN_OR_RETURN(bytes, stream_->ReadBodyPart());
+  }
+  if (bytes.empty()) {
+    return MakeError(StatusCode::kUnavailable, "{}: the stream ended without an outcome",
+                     net::FormatServerUrl(route_.GetUrl()));
+  }
+  failure_count_ = 0;
+  route_.RecordSuccess();
+  return bytes;
 }
 
 Status FailoverCall::ReadEvents(const std::function<void(const StreamEvent&)>& on_event) {
@@ -125,16 +199,11 @@ Status FailoverCall::ReadEvents(const std::function<void(const StreamEvent&)>& o
   // events from the finish reason on are delivered together.
   std::vector<StreamEvent> held_events;
   while (!options_.is_interrupted()) {
-    CODEDLM_ASSIGN_OR_RETURN(const std::string bytes, stream_->ReadBodyPart());
-    if (bytes.empty()) {
-      return MakeError(StatusCode::kUnavailable, "{}: the stream ended without an outcome",
-                       net::FormatServerUrl(client_.GetCurrentUrl()));
-    }
-    failure_count_ = 0;
+    CODEDLM_ASSIGN_OR_RETURN(const std::string bytes, ReadStreamBytes());
     CODEDLM_ASSIGN_OR_RETURN(const auto events, parser.ParseBytes(bytes));
     for (const StreamEvent& event : events) {
       if (event.is_comment) {
-        on_event(event);
+        if (!UpdateContinuation(event.data)) on_event(event);
         continue;
       }
       CODEDLM_ASSIGN_OR_RETURN(const Json chunk,

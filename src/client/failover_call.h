@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/call_route.h"
 #include "client/event_stream_parser.h"
 #include "client/station_client.h"
 
@@ -19,10 +20,16 @@ struct FailoverOptions {
   std::function<void(std::string_view notice)> on_notice = [](std::string_view) {};
   // Polled at least every few seconds.
   std::function<bool()> is_interrupted;
+  // The stations to which the call may move, in this order. Each must accept the request's key.
+  std::vector<PeerStation> peers;
+  bool starts_at_peer = false;
+  // Runs when a peer station has acknowledged or continued the request `id`.
+  std::function<void(const PeerStation& peer, const std::string& id)> on_peer_serving =
+      [](const PeerStation&, const std::string&) {};
 };
 
-// One blocking API call that moves to another coordinator when its own fails. The request carries
-// its own API key, and must be safe to repeat.
+// One blocking API call that moves to another coordinator when its own fails, and to a peer station
+// when all do. The request carries its own API key, and must be safe to repeat.
 class FailoverCall {
  public:
   // `client` supplies the coordinators, and is left at the last one that was tried.
@@ -32,6 +39,7 @@ class FailoverCall {
   // unless the response starts a stream. Fails if there is no response.
   Result<net::HttpResponse> FetchResponse();
   bool HasStream() const { return stream_ != nullptr; }
+  const CallRoute& GetRoute() const { return route_; }
   // False before the first attempt, and between attempts that have all got a 429.
   bool MayBeCommitted() const { return may_be_committed_; }
   // Gives `on_event` the stream's comments, and each event exactly once, through [DONE] or an
@@ -40,6 +48,11 @@ class FailoverCall {
 
  private:
   Result<net::HttpResponse> FetchResponseOnce();
+  Result<net::HttpResponse> SendRequest(const net::HttpRequest& request);
+  Status StartStream(std::unique_ptr<net::HttpCall> call);
+  // Returns false unless `comment` is an update of the continuation.
+  bool UpdateContinuation(std::string_view comment);
+  Result<std::string> ReadStreamBytes();
   // Succeeds once the stream has ended with an outcome.
   Status ReadEvents(const std::function<void(const StreamEvent&)>& on_event);
   bool IsWorthRetrying(const net::HttpResponse& response) const;
@@ -49,7 +62,10 @@ class FailoverCall {
   StationClient& client_;
   net::HttpRequest request_;  // Once a stream has started, its resumption.
   FailoverOptions options_;
+  CallRoute route_;
   std::unique_ptr<net::HttpCall> stream_;
+  std::string unread_bytes_;  // Of `stream_`.
+  Json continuation_;         // With which another station can continue the answer; null if none.
   bool is_acknowledged_ = false;
   bool may_be_committed_ = false;
   size_t failure_count_ = 0;  // Since a coordinator last served the call.

@@ -64,6 +64,23 @@ Status AddCommandHeaders(const Result<Json>& revision_reply, net::HttpHeaders& h
   return {};
 }
 
+Json LoadPeerList(const std::filesystem::path& path) {
+  const Result<Bytes> bytes = ReadFile(path);
+  const Result<Json> body = ParseJsonObject(bytes.IsOk() ? ViewText(*bytes) : "");
+  return body.IsOk() ? *body : Json();
+}
+
+// A list that cannot be replaced is removed, because it may name a station that has left.
+void SavePeerList(const std::filesystem::path& path, const Json& body) {
+  if (path.empty() || LoadPeerList(path) == body) return;
+  if (!GetMember(body, "peers").empty() && CreatePrivateDirectory(path.parent_path()).IsOk() &&
+      WriteFileAtomically(path, {ViewBytes(FormatJson(body))}, 0600).IsOk()) {
+    return;
+  }
+  std::error_code error;
+  std::filesystem::remove(path, error);
+}
+
 }  // namespace
 
 std::string GetText(const Json& object, std::string_view key) {
@@ -279,6 +296,31 @@ Status StationClient::DiscoverCoordinators() {
   url_index_ = 0;
   SelectCoordinator(current_url);
   return {};
+}
+
+Status StationClient::DiscoverStations() {
+  Status status = DiscoverCoordinators();
+  UpdatePeers(status.IsOk() ? FetchJson({.path = "/v1/peers"}) : Result<Json>(status));
+  return is_station_dark_ && !SelectOwnPeers().empty() ? Status() : status;
+}
+
+void StationClient::UpdatePeers(const Result<Json>& body) {
+  const std::filesystem::path cache_file = GetPeerCacheFile(urls_[0], api_key_);
+  is_station_dark_ = body.GetStatus().GetCode() == StatusCode::kUnavailable;
+  if (body.IsOk()) {
+    peers_ = ParsePeerStations(*body, urls_[0]);
+    SavePeerList(cache_file, *body);
+  } else if (!peers_ && is_station_dark_) {
+    peers_ = ParsePeerStations(LoadPeerList(cache_file), urls_[0]);
+  }
+}
+
+void StationClient::SwitchToPeer(const PeerStation& peer) {
+  urls_ = peer.urls;
+  url_index_ = 0;
+  discovers_urls_ = false;
+  peers_.reset();
+  signing_directory_.clear();
 }
 
 }  // namespace codedlm::client

@@ -2,10 +2,12 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/json.h"
+#include "client/peer_stations.h"
 #include "net/http/http_client.h"
 
 namespace codedlm::station {
@@ -70,15 +72,32 @@ class StationClient {
   // If the user named only one URL, sets the others to those that the station reports now.
   Status DiscoverCoordinators();
 
+  // As DiscoverCoordinators, and also asks the station for its peers. If it is dark, the known ones
+  // stay, or else those that an earlier run has saved apply. With such a peer, that is no error.
+  Status DiscoverStations();
+  // As SelectPeerStations.
+  std::vector<PeerStation> SelectPeers(std::string_view api_key) const {
+    return SelectPeerStations(peers_.value_or(std::vector<PeerStation>()), api_key, api_key_);
+  }
+  std::vector<PeerStation> SelectOwnPeers() const { return SelectPeers(api_key_); }
+  // Whether no coordinator has answered DiscoverStations, or a call has had to leave since then.
+  bool IsStationDark() const { return is_station_dark_; }
+  void MarkStationDark() { is_station_dark_ = true; }
+  // All further calls go to `peer`, and none is signed.
+  void SwitchToPeer(const PeerStation& peer);
+
  private:
   StationClient() = default;
   Status ReadStationDirectory(const std::filesystem::path& directory);
   Result<std::string> SignToken(const net::ServerUrl& url) const;
+  void UpdatePeers(const Result<Json>& body);  // Of GET /v1/peers.
   Status SetUrls(const std::vector<std::string>& urls);
 
   std::vector<net::ServerUrl> urls_;
   size_t url_index_ = 0;
   bool discovers_urls_ = false;
+  std::optional<std::vector<PeerStation>> peers_;
+  bool is_station_dark_ = false;
   std::string api_key_;
   std::filesystem::path signing_directory_;  // Empty if no call may be signed.
   bool signs_with_store_ = false;

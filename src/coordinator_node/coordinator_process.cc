@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/api_server.h"
+#include "api/peer_referrals.h"
 #include "api/status_format.h"
 #include "base/board_monitor.h"
 #include "base/file.h"
@@ -113,6 +114,16 @@ coordinator::RemediationController::Options MakeRemediationOptions(
           .plan_takeover = std::bind_front(&api::ApiServer::PlanTakeover, &api)};
 }
 
+proto::HealthSummary SummarizeOwnStation(const station::CoordinatorConfig& config,
+                                         const coordinator::SharedModel& model,
+                                         const coordinator::RequestLog& log,
+                                         const FleetNode* fleet) {
+  proto::HealthSummary summary =
+      api::SummarizeStation(config, model ? model->name : "", log.GetStationStatus());
+  if (fleet != nullptr) api::DescribeClientAccess(config, fleet->GetStationName(), summary);
+  return summary;
+}
+
 Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode& self_check) {
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(config.data_directory));
   CODEDLM_RETURN_IF_ERROR(self_check.RunInitialChecks());
@@ -183,15 +194,13 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
   }));
 
   coordinator::HealthExchange health(
-      control_loop, channels.GetChannel(kHealthChannel), config.coordinators.size(), [&] {
-        const coordinator::SharedModel model = models->GetCurrentModel();
-        return api::SummarizeStation(config, model ? model->name : "", log->GetStationStatus());
-      });
+      control_loop, channels.GetChannel(kHealthChannel), config.coordinators.size(),
+      [&] { return SummarizeOwnStation(config, models->GetCurrentModel(), *log, fleet.get()); });
   if (fleet) fleet->ConnectStation(*log, health);
 
   api::ApiOptions api_options = MakeApiOptions(config, *models, evidence, *store);
   api_options.gate = gate;
-  if (fleet) api_options.registry = fleet->GetRegistry();
+  if (fleet) CODEDLM_RETURN_IF_ERROR(fleet->ExtendApiOptions(api_options));
   const PeriodicTimer generation_timer(control_loop, kGenerationSaveInterval, [&] {
     if (log->CheckStoreAccess().IsOk()) store->SaveGenerations(ListCoordinatorGenerations(*log));
   });

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "api/continuation.h"
+
 namespace codedlm::coordinator_node {
 namespace {
 
@@ -76,6 +78,23 @@ void FleetNode::ConnectStation(coordinator::RequestLog& log, coordinator::Health
       });
   generator_.SetRemovalCheck(
       [this](const std::string& name) { return registry_->IsStationRemoved(name); });
+}
+
+Status FleetNode::ExtendApiOptions(api::ApiOptions& options) {
+  options.registry = registry_.get();
+  options.find_station_authority = [this](const std::string& name) {
+    const station::PeerStation* peer = links_.FindPeer(name);
+    const bool is_removed = registry_ && registry_->IsStationRemoved(name);
+    return peer == nullptr || is_removed ? std::string() : peer->coordinator_ca;
+  };
+  if (options.config.keep_prompts_local) return {};
+  const net::TlsCredentials& credentials = options.config.credentials;
+  CODEDLM_ASSIGN_OR_RETURN(
+      station::CertifiedKey key,
+      station::ReadCertifiedKey(credentials.certificate_file, credentials.key_file));
+  options.continuation_signer = std::make_shared<api::ContinuationSigner>(
+      api::ContinuationSigner{GetStationName(), std::move(key)});
+  return {};
 }
 
 }  // namespace codedlm::coordinator_node

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "api/api_options.h"
 #include "base/gated_transport.h"
 #include "coordinator/fleet/fleet_generator.h"
 #include "coordinator/health/health_exchange.h"
@@ -28,8 +29,9 @@ class FleetNode {
   coordinator::FleetGenerator& GetGenerator() { return generator_; }
   // Call before the loop runs.
   void ConnectStation(coordinator::RequestLog& log, coordinator::HealthExchange& health);
-  // Null before ConnectStation, and outside a cooperative.
-  coordinator::RegistryReplica* GetRegistry() { return registry_.get(); }
+  const std::string& GetStationName() const { return links_.GetStationName(); }
+  // Sets the members that concern other stations. Call after ConnectStation.
+  Status ExtendApiOptions(api::ApiOptions& options);
 
  private:
   EventLoop& loop_;

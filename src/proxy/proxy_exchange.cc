@@ -4,6 +4,7 @@
 
 #include "api/api_key.h"
 #include "api/json_response.h"
+#include "api/route.h"
 #include "client/terminal_text.h"
 
 namespace codedlm::proxy {
@@ -35,45 +36,65 @@ std::string FormatEvent(const client::StreamEvent& event) {
 }  // namespace
 
 ProxyExchange::ProxyExchange(EventLoop& loop, client::StationClient client,
-                             net::HttpRequest request, Duration retry_timeout,
-                             std::shared_ptr<net::HttpResponder> responder,
-                             std::function<void(const client::StationClient&)> on_finished)
+                             net::HttpRequest request,
+                             std::shared_ptr<net::HttpResponder> responder, ExchangeOptions options)
     : loop_(loop),
       client_(std::move(client)),
+      options_(std::move(options)),
       responder_(std::move(responder)),
       body_reservation_(std::move(request.body_reservation)) {
   // The responder destroys its callback when the client is gone.
   const std::shared_ptr<Flags> flags(flags_.get(),
                                      [owner = flags_](Flags*) { owner->is_interrupted = true; });
   responder_->SetWritableCallback([flags] { flags->is_writable = true; });
-  thread_ = std::jthread([this, request = std::move(request), retry_timeout,
-                          on_finished = std::move(on_finished)]() mutable {
+  thread_ = std::jthread([this, request = std::move(request)]() mutable {
     try {
-      ForwardRequest(std::move(request), retry_timeout);
+      ForwardRequest(std::move(request));
     } catch (const std::exception& error) {
       ReportException(error);
     }
-    loop_.PostTask([client = client_, on_finished] { on_finished(client); });
+    loop_.PostTask([client = client_, on_finished = options_.on_finished] { on_finished(client); });
   });
 }
 
-void ProxyExchange::ForwardRequest(net::HttpRequest request, Duration retry_timeout) {
+client::FailoverOptions ProxyExchange::MakeFailoverOptions(const net::HttpRequest& request) {
+  const bool waits_for_station = IsSubmission(request) || request.path.ends_with("/stream");
+  client::FailoverOptions options{
+      .retry_timeout = waits_for_station ? options_.retry_timeout : Duration(),
+      .on_notice =
+          [](std::string_view notice) {
+            spdlog::warn("{}", client::ReplaceControlCharacters(notice));
+          },
+      .is_interrupted = [this] { return flags_->is_interrupted.load(); },
+      .on_peer_serving =
+          [this](const client::PeerStation& peer, const std::string& id) {
+            spdlog::info("{}", client::ReplaceControlCharacters(
+                                   fmt::format("station {} serves request {}", peer.name, id)));
+            loop_.PostTask([callback = options_.on_peer_serving, name = peer.name, id] {
+              callback(name, id);
+            });
+          }};
+  // Every other call concerns the station itself.
+  const bool needs_no_state = IsSubmission(request) || request.path.ends_with("/models");
+  if (!needs_no_state && !waits_for_station && options_.peer_name.empty()) return options;
+  options.peers = client_.SelectPeers(api::GetBearerToken(request));
+  const auto other_peers = std::ranges::stable_partition(
+      options.peers, [this](const auto& peer) { return peer.name == options_.peer_name; });
+  options.starts_at_peer =
+      other_peers.size() < options.peers.size() || (needs_no_state && client_.IsStationDark());
+  return options;
+}
+
+void ProxyExchange::ForwardRequest(net::HttpRequest request) {
   RemoveConnectionHeaders(request.headers);
-  const bool is_submission = IsSubmission(request);
   // A non-streaming call gets no key, so the station cancels it when its connection closes.
-  if (is_submission && HasTrueMember(request.body, "stream")) {
+  if (IsSubmission(request) && HasTrueMember(request.body, "stream")) {
     request.headers.try_emplace("idempotency-key", client::DrawIdempotencyKey());
   }
   if (request.method == "POST" && request.path == "/v1/keys")
     request.headers.try_emplace(api::kKeyNonceHeader, client::DrawIdempotencyKey());
-  const bool waits_for_station = is_submission || request.path.ends_with("/stream");
-  client::FailoverCall call(client_, std::move(request),
-                            {.retry_timeout = waits_for_station ? retry_timeout : Duration(),
-                             .on_notice =
-                                 [](std::string_view notice) {
-                                   spdlog::warn("{}", client::ReplaceControlCharacters(notice));
-                                 },
-                             .is_interrupted = [this] { return flags_->is_interrupted.load(); }});
+  client::FailoverOptions options = MakeFailoverOptions(request);
+  client::FailoverCall call(client_, std::move(request), std::move(options));
   Result<net::HttpResponse> result = call.FetchResponse();
   net::HttpResponse response = result.IsOk()
                                    ? *std::move(result)

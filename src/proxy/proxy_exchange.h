@@ -10,14 +10,22 @@
 
 namespace codedlm::proxy {
 
+struct ExchangeOptions {
+  Duration retry_timeout{};
+  // The peer station that has served the request which the path names; empty if none has.
+  std::string peer_name;
+  // These two run on the loop. The first is as in FailoverOptions, with the peer's name.
+  std::function<void(const std::string& peer_name, const std::string& id)> on_peer_serving;
+  // Gets the client as the call left it, and may destroy the exchange.
+  std::function<void(const client::StationClient&)> on_finished;
+};
+
 // Forwards one request to a station on a thread of its own, and writes the response on `loop`.
 class ProxyExchange {
  public:
-  // `on_finished` runs on `loop`, with the client as the call left it, and may destroy this object.
   // Throws if the thread cannot be created.
   ProxyExchange(EventLoop& loop, client::StationClient client, net::HttpRequest request,
-                Duration retry_timeout, std::shared_ptr<net::HttpResponder> responder,
-                std::function<void(const client::StationClient&)> on_finished);
+                std::shared_ptr<net::HttpResponder> responder, ExchangeOptions options);
   // Waits for the thread. Unless `on_finished` has run, `loop` must run no further tasks.
   ~ProxyExchange() { Interrupt(); }
 
@@ -31,12 +39,14 @@ class ProxyExchange {
   };
 
   // These run on the thread.
-  void ForwardRequest(net::HttpRequest request, Duration retry_timeout);
+  client::FailoverOptions MakeFailoverOptions(const net::HttpRequest& request);
+  void ForwardRequest(net::HttpRequest request);
   void ReportException(const std::exception& error);
   void WriteEvent(const client::StreamEvent& event);
 
   EventLoop& loop_;
   client::StationClient client_;
+  const ExchangeOptions options_;
   std::shared_ptr<net::HttpResponder> responder_;  // Used on the loop only.
   std::shared_ptr<void> body_reservation_;         // Likewise; held until a stream starts.
   std::shared_ptr<Flags> flags_ = std::make_shared<Flags>();

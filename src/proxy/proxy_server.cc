@@ -6,6 +6,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <deque>
+
 #include "api/json_response.h"
 #include "net/asio_event_loop.h"
 #include "proxy/proxy_exchange.h"
@@ -16,7 +18,8 @@ namespace {
 constexpr size_t kMaxExchangeCount = 256;
 // A call and its health probe each have a socket, and an event loop with three descriptors.
 constexpr size_t kExchangeDescriptorCount = 8;
-constexpr auto kDiscoveryPeriod = std::chrono::seconds(30);
+constexpr auto kDiscoveryPeriod = std::chrono::seconds(10);
+constexpr size_t kMaxMovedRequestCount = 10000;
 
 // The HTTP server takes half of the descriptors.
 size_t GetMaxExchangeCount() {
@@ -62,14 +65,16 @@ class ProxyHandler final : public net::HttpHandler {
     }
     const uint64_t id = next_exchange_id_++;
     try {
-      exchanges_.try_emplace(
-          id, loop_, client_, std::move(request), retry_timeout_, responder,
+      ExchangeOptions options{retry_timeout_, FindPeerName(request.path),
+                              std::bind_front(&ProxyHandler::RecordPeer, this)};
+      options.on_finished =
           [this, id, first_url = client_.GetCurrentUrl()](const client::StationClient& client) {
             // Later requests skip the coordinator that this one had to leave.
             if (client.GetCurrentUrl() != first_url)
               client_.SelectCoordinator(client.GetCurrentUrl());
             exchanges_.erase(id);
-          });
+          };
+      exchanges_.try_emplace(id, loop_, client_, std::move(request), responder, std::move(options));
     } catch (const std::exception& error) {  // The limit of threads or of memory is reached.
       responder->SendResponse(MakeProtocolError(
           429, fmt::format("the proxy has {} open requests, and cannot start another: {}",
@@ -83,12 +88,29 @@ class ProxyHandler final : public net::HttpHandler {
   }
 
  private:
+  std::string FindPeerName(std::string_view path) const {
+    constexpr std::string_view kPrefix = "/v1/requests/";
+    if (!path.starts_with(kPrefix)) return "";
+    path.remove_prefix(kPrefix.size());
+    const auto entry = peer_names_.find(std::string(path.substr(0, path.find('/'))));
+    return entry == peer_names_.end() ? "" : entry->second;
+  }
+
+  void RecordPeer(const std::string& peer_name, const std::string& request_id) {
+    if (!peer_names_.insert_or_assign(request_id, peer_name).second) return;
+    moved_request_ids_.push_back(request_id);
+    client_.MarkStationDark();  // Until the next discovery, new requests skip it.
+    if (moved_request_ids_.size() <= kMaxMovedRequestCount) return;
+    peer_names_.erase(moved_request_ids_.front());
+    moved_request_ids_.pop_front();
+  }
+
   void ScheduleDiscovery() {
     loop_.ScheduleTask(kDiscoveryPeriod, [this] {
       const auto client = std::make_shared<client::StationClient>(client_);
       loop_.RunInBackground(
           [client] {
-            if (const Status status = client->DiscoverCoordinators(); !status.IsOk()) {
+            if (const Status status = client->DiscoverStations(); !status.IsOk()) {
               spdlog::warn("cannot update the coordinators' addresses: {}", status.GetMessage());
             }
           },
@@ -104,13 +126,15 @@ class ProxyHandler final : public net::HttpHandler {
   Duration retry_timeout_;
   std::map<uint64_t, ProxyExchange> exchanges_;
   uint64_t next_exchange_id_ = 0;
+  std::map<std::string, std::string> peer_names_;  // By the id of a request that a peer has served.
+  std::deque<std::string> moved_request_ids_;      // Their keys, the oldest first.
 };
 
 }  // namespace
 
 Status RunProxy(client::StationClient client, const ProxyOptions& options) {
   LimitMallocArenas();
-  CODEDLM_RETURN_IF_ERROR(client.DiscoverCoordinators());
+  CODEDLM_RETURN_IF_ERROR(client.DiscoverStations());
   net::AsioEventLoop loop;
   ProxyHandler handler(loop, std::move(client), options.retry_timeout);
   CODEDLM_ASSIGN_OR_RETURN(const auto server,

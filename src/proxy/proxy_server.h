@@ -13,8 +13,8 @@ struct ProxyOptions {
 };
 
 // Serves the station's API over plain HTTP until SIGINT or SIGTERM, and hides the failure of a
-// coordinator from its clients. Requests keep their own API keys; that of `client` is used only to
-// learn the coordinators' addresses.
+// coordinator or of the whole station from its clients. Requests keep their own API keys; that of
+// `client` is used only to learn the addresses of the coordinators and of the peer stations.
 Status RunProxy(client::StationClient client, const ProxyOptions& options);
 
 }  // namespace codedlm::proxy

@@ -22,6 +22,11 @@ Result<PeerStationLinks> PeerStationLinks::Create(net::AsioEventLoop& loop,
   return links;
 }
 
+const PeerStation* PeerStationLinks::FindPeer(const std::string& name) const {
+  const auto peer = std::ranges::find(peers_, name, &PeerStation::name);
+  return name.empty() || peer == peers_.end() ? nullptr : &*peer;
+}
+
 void PeerStationLinks::SetPeers(const std::vector<PeerStation>& peers) {
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     if (peer_names_[index].empty() || std::ranges::count(peers, peers_[index]) > 0) continue;

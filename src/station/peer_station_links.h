@@ -20,6 +20,9 @@ class PeerStationLinks {
   // By peer index. An index is never reused, and the name of a removed peer is empty.
   const std::vector<std::string>& GetPeerNames() const { return peer_names_; }
 
+  // Returns null unless `name` is a present peer.
+  const PeerStation* FindPeer(const std::string& name) const;
+
   // A peer that is unchanged keeps its index and its connection.
   void SetPeers(const std::vector<PeerStation>& peers);
 

@@ -1,5 +1,6 @@
-// Reads one answer to its outcome, across failures of coordinators and of the network.
+// Reads one answer to its outcome, across failures of coordinators, of the station and of the network.
 
+import {AnswerRoute} from "./answer_route.js";
 import {ApiError, REQUEST_TIMEOUT_MS, sleep} from "./client.js";
 import {continueLastTurn, dropOldestTurns, formatPrompt, hasHistory} from "./conversation.js";
 
@@ -9,8 +10,8 @@ const RETRY_DELAY_MS = 500;
 const MAX_TOKEN_COUNT = 1024;
 
 // The page's own values apply only where neither the model nor the operator has a default.
-async function fetchSampling(client) {
-  const [model] = (await client.fetchJson("/v1/models")).data;
+async function fetchSampling(route) {
+  const [model] = (await route.fetchJson("/v1/models")).data;
   const {temperature = 0.7, top_p = 0.95} = model.request_defaults ?? {};
   return {temperature, top_p, max_tokens: MAX_TOKEN_COUNT};
 }
@@ -22,7 +23,15 @@ function describeProgress({phase, queue_position, done_tokens, total_tokens}) {
   if (phase === "recomputing") return `Recovering the answer: ${done_tokens} of ${total_tokens} tokens`;
 }
 
+function updateContinuation(request, update) {
+  const earlierIds = update.ticket ? [] : request.continuation.token_ids;
+  request.continuation = {...request.continuation, ...update, token_ids: [...earlierIds, ...update.token_ids]};
+}
+
 function applyComment(turn, comment) {
+  if (comment.startsWith("continuation ")) {
+    updateContinuation(turn.requests.at(-1), JSON.parse(comment.slice("continuation ".length)));
+  }
   if (comment.startsWith("paused: ")) turn.notice = `Paused: ${comment.slice("paused: ".length)}`;
   if (comment === "queued") turn.notice = "Waiting in the queue";
   if (comment === "running") turn.notice = "";
@@ -32,7 +41,7 @@ function applyComment(turn, comment) {
 }
 
 function applyEvent(turn, {id, data}) {
-  const {error, choices, seed} = JSON.parse(data);
+  const {error, choices, seed, computed_at} = JSON.parse(data);
   if (error) {
     Object.assign(turn, {outcome: "incomplete", notice: error.message});
     return;
@@ -42,6 +51,7 @@ function applyEvent(turn, {id, data}) {
   turn.answer += delta.content;
   Object.assign(turn, {outcome: finish_reason, notice: ""});
   Object.assign(turn.requests.at(-1), {seed, tokenCount: Number(id)});
+  if (computed_at) turn.requests.at(-1).stationNames = computed_at;
 }
 
 // Returns when the turn has an outcome, and throws if the stream ends before that.
@@ -65,29 +75,46 @@ async function readEvents(response, turn, onInput) {
   }
 }
 
-function openStream(client, conversation, request, signal) {
+async function openStream(client, route, conversation, request, signal) {
+  const headers = client.peers.length > 0 ? {"X-Continuation": "1"} : {};
   if (request.id) {
-    const headers = {"Last-Event-ID": request.tokenCount};
-    return client.sendRequest(`/v1/requests/${request.id}/stream`, {headers, signal});
+    const options = {headers: {...headers, "Last-Event-ID": request.tokenCount}, signal};
+    try {
+      return await route.sendRequest(`/v1/requests/${request.id}/stream`, options);
+    } catch (error) {
+      if (error.status !== 404 || !(route.isAtPeer || request.peerOrigin)) throw error;
+      if (request.continuation) {
+        const continuing = route.sendRequest("/v1/continuations", {...options, method: "POST", body: request.continuation});
+        return await continuing.catch(({message}) => Promise.reject(new Error(message)));
+      }
+      // Without a continuation, only an answer that has not started can be asked for again.
+      if (request.tokenCount > 0) throw new Error(error.message);
+    }
   }
-  return client.sendRequest("/v1/chat/completions", {
+  return route.sendRequest("/v1/chat/completions", {
     method: "POST",
-    headers: {"Idempotency-Key": request.idempotencyKey},
+    headers: {...headers, "Idempotency-Key": request.idempotencyKey},
     body: {...formatPrompt(conversation), stream: true, ...request.sampling},
     signal,
   });
 }
 
-async function readFromCurrentCoordinator(client, conversation, onChange) {
+function sendCancellation(client, {id, peerOrigin}) {
+  return client.fetchJson(`/v1/requests/${id}`, {method: "DELETE", origin: peerOrigin});
+}
+
+async function readFromCurrentCoordinator(client, route, conversation, onChange) {
   const turn = conversation.turns.at(-1);
   const request = turn.requests.at(-1);
-  request.sampling ??= await fetchSampling(client);
+  request.sampling ??= await fetchSampling(route);
   const controller = new AbortController();
   const startTimer = (milliseconds) => setTimeout(() => controller.abort(new Error("no response")), milliseconds);
   let timer = startTimer(REQUEST_TIMEOUT_MS);
   let hasCancelled = false;
   try {
-    const response = await openStream(client, conversation, request, controller.signal);
+    const response = await openStream(client, route, conversation, request, controller.signal);
+    route.recordSuccess();
+    request.peerOrigin = route.isAtPeer ? route.origin : undefined;
     request.id = response.headers.get("X-Request-Id");
     request.modelDigest = response.headers.get("X-Model-Digest");
     turn.notice = "";
@@ -101,7 +128,7 @@ async function readFromCurrentCoordinator(client, conversation, onChange) {
       hasCancelled = true;
       clearTimeout(timer);
       timer = startTimer(2 * REQUEST_TIMEOUT_MS);
-      await client.fetchJson(`/v1/requests/${request.id}`, {method: "DELETE"});
+      await sendCancellation(client, request);
     });
   } finally {
     clearTimeout(timer);
@@ -110,10 +137,10 @@ async function readFromCurrentCoordinator(client, conversation, onChange) {
 }
 
 // Goes on until a coordinator has replied, because the turn may have been stopped during an outage.
-async function cancelRequest(client, {id}) {
+async function cancelRequest(client, request) {
   for (;;) {
     try {
-      return await client.fetchJson(`/v1/requests/${id}`, {method: "DELETE"});
+      return await sendCancellation(client, request);
     } catch (error) {
       if (error instanceof ApiError) return;
       await sleep(RETRY_DELAY_MS);
@@ -129,11 +156,12 @@ function isCutOffByContext({outcome, requests, isStopRequested}) {
 // Updates the conversation's last turn until it has an outcome, and calls `onChange` after each update.
 export async function readAnswer(client, conversation, onChange) {
   const turn = conversation.turns.at(-1);
+  const route = new AnswerRoute(client, turn.requests.at(-1).peerOrigin);
   while (!turn.outcome) {
-    const origin = client.origin;
+    const origin = route.origin;
     const minimumDelay = sleep(RETRY_DELAY_MS); // From the attempt's start, so a broken stream resumes at once.
     try {
-      await readFromCurrentCoordinator(client, conversation, onChange);
+      await readFromCurrentCoordinator(client, route, conversation, onChange);
       if (isCutOffByContext(turn) && hasHistory(conversation)) {
         continueLastTurn(conversation);
         dropOldestTurns(conversation);
@@ -147,10 +175,11 @@ export async function readAnswer(client, conversation, onChange) {
       } else {
         turn.notice = `Reconnecting (${error.message})`;
         onChange();
-        client.selectNextCoordinator(origin);
+        route.selectNextCoordinator(origin, error);
         await minimumDelay;
       }
     }
+    if (turn.outcome) turn.requests.forEach((request) => delete request.continuation);
     onChange();
   }
 }

@@ -9,6 +9,7 @@ import {TurnView, createButton} from "./turn_view.js";
 const SHOWN_ID_ITEM = "codedlm.shown-conversation";
 const SCROLL_MARGIN_PX = 8;
 const MAX_TITLE_LENGTH = 80;
+const PEER_UPDATE_PERIOD_MS = 60_000;
 
 const client = await signIn();
 const store = new ConversationStore(handleReplacedConversation);
@@ -148,8 +149,10 @@ async function discoverStation() {
   for (;;) {
     try {
       const {model, notice} = await client.fetchStatus();
+      await client.updatePeers();
       getElement("model").textContent = `Model: ${model.name}`;
       getElement("notice").textContent = notice;
+      setInterval(() => client.updatePeers(), PEER_UPDATE_PERIOD_MS);
       return;
     } catch (error) {
       getElement("model").textContent = `The station is unreachable (${error.message})`;

@@ -3,6 +3,18 @@
 export const REQUEST_TIMEOUT_MS = 5000;
 // The coordinators' origins, starting with the one that answered last.
 const ORIGINS_ITEM = "codedlm.coordinators";
+// The peer stations that accept member keys, as the station last listed them.
+const PEERS_ITEM = "codedlm.peers";
+const MEMBER_KEY_PREFIX = "cdlm-coop1-";
+
+function isPlainLoopback({protocol, hostname}) {
+  return protocol === "http:" && /^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname);
+}
+
+// Only HTTPS authenticates another machine.
+function isAuthenticated(url) {
+  return url.startsWith("https:") || (isPlainLoopback(location) && isPlainLoopback(new URL(url)));
+}
 
 // An error response that another attempt or coordinator would repeat.
 export class ApiError extends Error {
@@ -18,10 +30,16 @@ export class StationClient {
   #onUnauthorized;
   #origins = [...new Set([...(localStorage.getItem(ORIGINS_ITEM)?.split(" ") ?? []), location.origin])];
   #originIndex = 0;
+  peers = []; // The other stations that accept the key.
 
   constructor(apiKey, onUnauthorized) {
     this.#apiKey = apiKey;
     this.#onUnauthorized = onUnauthorized;
+    if (apiKey.startsWith(MEMBER_KEY_PREFIX)) this.peers = JSON.parse(localStorage.getItem(PEERS_ITEM)) ?? [];
+  }
+
+  get originCount() {
+    return this.#origins.length;
   }
 
   get origin() {
@@ -48,9 +66,10 @@ export class StationClient {
     });
     if (response.ok) return response;
     const {message, code} = (await response.json()).error;
-    if (response.status === 401) this.#onUnauthorized(message);
+    if (response.status === 401 && this.#origins.includes(origin)) this.#onUnauthorized(message);
     const isTransient = response.status === 429 || response.status === 503;
-    throw isTransient ? new Error(message) : new ApiError(response.status, message, code);
+    if (isTransient) throw Object.assign(new Error(message), {status: response.status});
+    throw new ApiError(response.status, message, code);
   }
 
   // Tries each coordinator once.
@@ -94,6 +113,19 @@ export class StationClient {
     this.#originIndex = 0;
     tryStoreItem(ORIGINS_ITEM, this.#origins.join(" "));
     return status;
+  }
+
+  // Keeps the known peers if the station does not answer, or has version 0.4.0.
+  async updatePeers() {
+    const body = await this.fetchJson("/v1/peers").catch(() => null);
+    if (!body) return;
+    const peers = body.peers
+      .map((peer) => ({...peer, urls: peer.urls.filter(isAuthenticated)}))
+      .filter(({urls}) => urls.length > 0);
+    this.peers = peers.filter(({accepts_key}) => accepts_key);
+    const memberPeers = peers.filter(({accepts_member_keys}) => accepts_member_keys);
+    localStorage.removeItem(PEERS_ITEM);
+    if (memberPeers.length > 0) tryStoreItem(PEERS_ITEM, JSON.stringify(memberPeers));
   }
 }
 

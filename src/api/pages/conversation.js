@@ -15,6 +15,9 @@
 //   sampling                      null until the first submission
 //   id, modelDigest, seed         null until the station has reported them
 //   tokenCount                    the id of the last event whose text is in the turn
+//   continuation                  while the turn is open: with which a peer station can continue it
+//   peerOrigin                    the coordinator that served it last, if that is another station's
+//   stationNames                  where the finished answer was computed, if the station has peers
 
 export function drawIdentifier() {
   return crypto.getRandomValues(new Uint32Array(4)).join("-");

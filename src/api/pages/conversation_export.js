@@ -6,9 +6,9 @@ import {createElement} from "./page.js";
 // Returns the records that the station still has, by request id. An export needs no station.
 async function fetchRecords(client, {turns}) {
   const records = new Map();
-  for (const {id} of turns.flatMap(({requests}) => requests)) {
+  for (const {id, peerOrigin} of turns.flatMap(({requests}) => requests)) {
     try {
-      if (id) records.set(id, await client.fetchJson(`/v1/requests/${id}`));
+      if (id) records.set(id, await client.fetchJson(`/v1/requests/${id}`, {origin: peerOrigin}));
     } catch (error) {
       if (!(error instanceof ApiError)) break;
     }

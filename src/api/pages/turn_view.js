@@ -14,8 +14,10 @@ export function createButton(label, onclick) {
 // Returns the class and the text of an answer's badge.
 function describeTurn({outcome, notice, answer, reasoning, requests}) {
   const tokenCount = requests.reduce((sum, request) => sum + request.tokenCount, 0);
-  if (outcome === "stop") return ["finished", `${tokenCount} tokens. Content not checked.`];
-  if (outcome === "length") return ["paused", `Cut off at ${tokenCount} tokens. Content not checked.`];
+  const stationNames = [...new Set(requests.flatMap(({stationNames}) => stationNames ?? []))];
+  const origin = stationNames.length > 0 ? `, computed at ${stationNames.join(", ")}` : "";
+  if (outcome === "stop") return ["finished", `${tokenCount} tokens${origin}. Content not checked.`];
+  if (outcome === "length") return ["paused", `Cut off at ${tokenCount} tokens${origin}. Content not checked.`];
   if (outcome === "incomplete") return ["incomplete", `Incomplete: ${notice}`];
   if (notice) return ["paused", notice];
   return ["pending", reasoning && !answer ? "Reasoning" : "Answering"];

@@ -37,6 +37,9 @@ HealthExchange::HealthExchange(EventLoop& loop, Transport& coordinators, uint32_
       timer_(loop, kSummaryInterval, [this] { SendSummary(); }) {
   coordinator_handler_.on_summary = std::bind_front(&HealthExchange::StoreSummary, this);
   peer_handler_.on_summary = std::bind_front(&HealthExchange::HandlePeerSummary, this);
+  peer_handler_.on_connected = [this](uint32_t peer_index) {
+    peers_->SendFrame(peer_index, {.header = make_summary_().SerializeAsString()});
+  };
   coordinators.SetHandler(coordinator_handler_);
 }
 

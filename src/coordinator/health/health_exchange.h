@@ -31,10 +31,13 @@ class HealthExchange {
 
  private:
   struct FrameHandler final : TransportHandler {
-    void OnConnected(const PeerIdentity& /*peer*/) override {}
+    void OnConnected(const PeerIdentity& peer) override {
+      if (on_connected) on_connected(peer.index);
+    }
     void OnFrame(uint32_t peer_index, Frame frame) override;
     void OnDisconnected(uint32_t /*peer_index*/) override {}
 
+    std::function<void(uint32_t peer_index)> on_connected;  // May be empty.
     std::function<void(uint32_t peer_index, proto::HealthSummary)> on_summary;
   };
   struct ReceivedSummary {

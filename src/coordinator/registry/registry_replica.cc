@@ -169,9 +169,9 @@ void RegistryReplica::ProtectRecords(RequestLog::StatusCallback on_done) {
 }
 
 // A peer from a fleet file may be outside the cooperative, and must not learn its members.
-bool RegistryReplica::IsMemberStation(uint32_t peer_index) const {
+bool RegistryReplica::IsMemberStation(const std::string& name) const {
   const cooperative::RegistryRecord* station =
-      registry_.FindRecord(cooperative::kStationRecordPrefix, peer_names_.at(peer_index));
+      registry_.FindRecord(cooperative::kStationRecordPrefix, name);
   return station != nullptr && !registry_.IsStationRemoved(*station);
 }
 

@@ -38,6 +38,9 @@ class RegistryReplica final : private TransportHandler {
   // Also reads the log's mirror, so it knows of a removal before `on_changed` reports it.
   bool IsStationRemoved(const std::string& name);
 
+  // False for a peer that only a fleet file lists.
+  bool IsMemberStation(const std::string& name) const;
+
   // Merges an operator's `request`. Once the store has protected every record of this copy, replies
   // with the summary, and with the records that the request's summary lacks.
   void ExchangeRecords(const cooperative::RegistryUpdate& request,
@@ -67,7 +70,9 @@ class RegistryReplica final : private TransportHandler {
   void CommitMissingRecords();
   void FinishCommit(const Status& status);
   void ProtectRecords(RequestLog::StatusCallback on_done);
-  bool IsMemberStation(uint32_t peer_index) const;
+  bool IsMemberStation(uint32_t peer_index) const {
+    return IsMemberStation(peer_names_.at(peer_index));
+  }
   void SendAllMissingRecords(uint32_t peer_index, Peer& peer);
   void UpdatePeer(uint32_t peer_index, Peer& peer);
   void RequestMissingBuckets(bool is_tick);

@@ -1,0 +1,172 @@
+"""Clients continue their answers at a peer station when their own has lost power."""
+
+import json
+import subprocess
+
+import pytest
+
+from api_support import call_api, compute_reference_tokens, start_proxy
+from cooperative_support import (
+    connect_member,
+    cut_power,
+    restore_power,
+    run_cooperative_command,
+    start_cooperative,
+    wait_for_peers,
+)
+from load_tool.api_client import read_server_events
+from load_tool.processes import wait_until
+from load_tool.station import get_binary_path
+
+pytestmark = pytest.mark.xdist_group("dark-station")
+
+MESSAGES = [{"role": "user", "content": "Will it freeze?"}]
+BODY = {"messages": MESSAGES, "max_tokens": 120, "ignore_eos": True}
+# An answer takes at least 6 s at the home station.
+SLOW_DEVICE = {"stall_probability": 1, "stall_min_ms": 3, "stall_max_ms": 3}
+
+
+@pytest.fixture(scope="module")
+def running_cooperative(tiny_model, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("dark") / "cooperative"
+    options_by_name = {
+        "north": ("--faulty-devices", "--coordinator-option", "min_local_job_count=8"),
+        # Its own system prompt must not enter a continued answer.
+        "south": ("--coordinator-option", "system_prompt=Be brief."),
+    }
+    with start_cooperative(tiny_model, directory, options_by_name) as (stations, key):
+        stations[0].set_device_fault(stations[0].devices[0], "throttle", SLOW_DEVICE)
+        yield stations, key, directory
+
+
+@pytest.fixture
+def cooperative(running_cooperative, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    stations, key, _ = running_cooperative
+    if not stations[0].coordinators[0].process.is_running():
+        restore_power(stations[0])
+        wait_for_peers(stations)
+    return *stations, key
+
+
+def read_continuation(replica, body, min_token_count):
+    """Returns the request's id, and its continuation once it has `min_token_count` tokens."""
+    continuation = {"token_ids": []}
+    with replica.send_request(
+        "POST", "/v1/chat/completions", body | {"stream": True}, {"X-Continuation": "1"}
+    ) as response:
+        for event in read_server_events(response):
+            if (event.comment or "").startswith("continuation "):
+                update = json.loads(event.comment.removeprefix("continuation "))
+                token_ids = continuation["token_ids"] + update["token_ids"]
+                continuation |= update | {"token_ids": token_ids}
+            elif event.id is not None and event.id >= min_token_count:
+                return response.headers["X-Request-Id"], continuation
+    raise AssertionError(f"the answer has fewer than {min_token_count} tokens")
+
+
+def continue_answer(replica, continuation, last_event_id):
+    headers = {"Last-Event-ID": str(last_event_id)}
+    with replica.send_request("POST", "/v1/continuations", continuation, headers) as response:
+        assert response.status == 200, response.read()
+        events = [event.data for event in read_server_events(response) if event.data]
+    assert events.pop() == "[DONE]"
+    return [json.loads(data)["choices"][0] for data in events]
+
+
+def test_proxy_continues_an_answer_and_both_copies_agree(cooperative, tiny_model):
+    north, south, key = cooperative
+    extensions = {"ignore_eos": True, "return_token_ids": True}
+    request = {"model": "any", "messages": MESSAGES, "max_tokens": 120, "extra_body": extensions}
+    with start_proxy(connect_member(north, key)) as client:
+        stream = client.chat.completions.create(**request, stream=True)
+        chunks = [next(stream) for _ in range(10)]
+        cut_power(north)
+        chunks += stream
+        path = f"/v1/requests/{chunks[0].id}"
+        state = client.get(path.removeprefix("/v1"), cast_to=object)
+        assert client.chat.completions.create(**request).computed_at == ["south"]
+
+    expected = compute_reference_tokens(tiny_model, BODY | {"seed": chunks[0].seed})
+    assert [token for chunk in chunks for token in chunk.choices[0].token_ids] == expected
+    assert len({(chunk.id, chunk.created) for chunk in chunks}) == 1
+    assert chunks[-1].computed_at == state["computed_at"] == ["north", "south"]
+    assert connect_member(south, key).fetch_json(path)["token_ids"] == expected
+    restore_power(north)
+    home = connect_member(north, key)
+    wait_until(lambda: home.fetch_json(path)["state"] == "completed", "the home copy is complete")
+    assert home.fetch_json(path)["token_ids"] == expected
+
+
+def test_ask_continues_and_remembers_the_peer_only_for_a_member_key(cooperative, tiny_model):
+    north, _, key = cooperative
+    command = [get_binary_path(), "ask", "--url", north.replicas[0].url, "--json", "--seed=3"]
+    command += ["--ignore-eos", "--max-tokens=120", MESSAGES[0]["content"]]
+    local_command = [*command, "--api-key", north.cluster["api_key"], "--retry-seconds=3"]
+    member_command = [*command, "--api-key", key]
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+
+    def count_started_answers():
+        requests = north.replicas[0].fetch_json("/v1/requests")["data"]
+        return sum(r["state"] == "running" and 2 < r["completion_tokens"] < 60 for r in requests)
+
+    wait_until(
+        lambda: north.replicas[0].fetch_json("/v1/status")["requests"]["running"] == 0, "it is idle"
+    )
+    with (
+        subprocess.Popen(member_command, **pipes) as member,
+        subprocess.Popen(local_command, **pipes) as administrator,
+    ):
+        wait_until(lambda: count_started_answers() == 2, "both answers have started")
+        cut_power(north)
+        output, notices = member.communicate()
+        assert "lost request" in administrator.communicate()[1]
+    expected = compute_reference_tokens(tiny_model, BODY | {"seed": 3})
+    assert json.loads(output)["token_ids"] == expected
+    assert "continuing at station south" in notices
+    assert "Computed at north, south." in notices
+    later = subprocess.run(member_command, capture_output=True, text=True, check=True)
+    assert json.loads(later.stdout)["computed_at"] == ["south"]
+
+
+@pytest.mark.parametrize("logprobs", [False, True])
+def test_client_that_is_ahead_of_its_continuation_gets_no_token_twice(
+    cooperative, tiny_model, logprobs
+):
+    north, south, key = cooperative
+    body = BODY | {"seed": 4, "return_token_ids": True, "logprobs": logprobs}
+    _, continuation = read_continuation(connect_member(north, key), body, 10)
+    offset = len(continuation["token_ids"]) + 5
+    for _ in range(2):
+        choices = continue_answer(connect_member(south, key), continuation, offset)
+        token_ids = [token for choice in choices for token in choice["token_ids"]]
+        assert token_ids == compute_reference_tokens(tiny_model, BODY | {"seed": 4})[offset:]
+        assert (choices[0]["logprobs"] is not None) == logprobs
+
+
+def test_changed_continuation_is_refused_and_stores_nothing(cooperative, running_cooperative):
+    north, south, key = cooperative
+    request_id, continuation = read_continuation(connect_member(north, key), BODY, 10)
+    member = connect_member(south, key)
+    *token_ids, last_token = continuation["token_ids"]
+    changed = continuation | {"token_ids": [*token_ids, last_token ^ 1]}
+    assert call_api(member, "POST", "/v1/continuations", changed).status == 403
+    assert call_api(member, "GET", f"/v1/requests/{request_id}").status == 404
+    continue_answer(member, continuation, 0)
+    other_key = run_cooperative_command(running_cooperative[2], "key", "create", "Li")
+    response = call_api(connect_member(south, other_key), "POST", "/v1/continuations", continuation)
+    assert response.status == 409
+
+
+def test_kept_prompts_and_removed_stations_have_no_continuation(tiny_model, tmp_path):
+    directory = tmp_path / "cooperative"
+    options_by_name = {"east": ("--coordinator-option", "keep_prompts_local=true"), "west": ()}
+    with start_cooperative(tiny_model, directory, options_by_name) as (stations, key):
+        east, west = (connect_member(station, key) for station in stations)
+        assert east.fetch_json("/v1/peers")["peers"] == []
+        assert read_continuation(east, BODY, 3)[1] == {"token_ids": []}
+        assert [peer["name"] for peer in west.fetch_json("/v1/peers")["peers"]] == ["east"]
+        continuations = [read_continuation(west, BODY, 3)[1] for _ in range(2)]
+        continue_answer(east, continuations[0], 0)
+        run_cooperative_command(directory, "cooperative", "remove", "west", "--yes")
+        assert call_api(east, "POST", "/v1/continuations", continuations[1]).status == 403

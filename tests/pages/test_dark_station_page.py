@@ -1,0 +1,33 @@
+"""The chat page continues at a peer station when its own has lost power."""
+
+from page_support import ask_question, fix_answer_length, open_page, wait_for_outcome, wait_for_text
+from playwright.sync_api import expect
+
+from cooperative_support import connect_member, cut_power, restore_power, start_cooperative
+from load_tool.processes import wait_until
+
+# An answer takes at least 6 s at the home station.
+SLOW_DEVICE = {"stall_probability": 1, "stall_min_ms": 3, "stall_max_ms": 3}
+
+
+def test_answer_and_next_question_move_to_a_peer(page, tiny_model, tmp_path):
+    options_by_name = {"north": ("--faulty-devices",), "south": ()}
+    with start_cooperative(tiny_model, tmp_path / "cooperative", options_by_name) as started:
+        (north, _), key = started
+        north.set_device_fault(north.devices[0], "throttle", SLOW_DEVICE)
+        home = connect_member(north, key)
+        fix_answer_length(page, 120)
+        open_page(page, home)
+        path = "/v1/requests/" + ask_question(page, "Will it freeze?").headers["x-request-id"]
+        wait_for_text(page)
+        cut_power(north)
+        wait_for_outcome(page, "120 tokens, computed at north, south.")
+        text = page.locator(".answer-text").inner_text()
+        assert "ticket" not in page.evaluate("JSON.stringify(localStorage)")
+
+        page.get_by_label("Your question").fill("And tomorrow?")
+        page.get_by_role("button", name="Send").click()
+        expect(page.locator(".answer .badge").last).to_contain_text("computed at south.")
+        restore_power(north)
+        wait_until(lambda: home.fetch_json(path)["state"] == "completed", "the home copy is done")
+        assert home.fetch_json(path)["text"] == text
