@@ -1,3 +1,3 @@
 codedlm_add_module(remediation
-  DEPENDS codedlm_cache codedlm_coding codedlm_log codedlm_model codedlm_state codedlm_store
+  DEPENDS codedlm_cache codedlm_coding codedlm_log codedlm_model codedlm_protocol codedlm_state codedlm_store
   TEST_DEPENDS codedlm_fakes codedlm_sampling)

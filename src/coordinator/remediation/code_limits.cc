@@ -2,23 +2,26 @@
 
 #include <algorithm>
 
+#include "protocol/device_memory.h"
+
 namespace codedlm::coordinator {
 
 CodeLimits FindCodeLimits(const model::ModelConfig& config, const coding::Code& code,
                           const MemoryLimits& limits) {
-  // Returns 0 if the code does not fit.
-  const auto count_request_tokens = [&](uint32_t data_shard_count) -> uint64_t {
-    const Result<MemoryPlan> plan =
-        MakeMemoryPlan(config, LowerCode(code, data_shard_count), limits);
-    if (!plan.IsOk()) return 0;
-    return std::min<uint64_t>(plan->GetMaxSessionTokenCount(), config.context_length);
-  };
-  const auto find_min_count = [&](uint64_t min_token_count) {
-    uint32_t count = code.GetDataShardCount();
-    while (count > 1 && count_request_tokens(count - 1) >= min_token_count) --count;
-    return count;
-  };
-  return {find_min_count(1), find_min_count(count_request_tokens(code.GetDataShardCount()))};
+  const uint64_t request_token_count = std::min<uint64_t>(
+      MakeMemoryPlan(config, code, limits)->GetMaxSessionTokenCount(), config.context_length);
+  CodeLimits result{code.GetDataShardCount(), code.GetDataShardCount()};
+  for (uint32_t count = code.GetDataShardCount() - 1; count > 0; --count) {
+    const Result<MemoryPlan> plan = MakeMemoryPlan(config, LowerCode(code, count), limits);
+    if (!plan.IsOk()) break;
+    result.min_data_shard_count = count;
+    if (result.min_lossless_count == count + 1 &&
+        plan->GetMaxSessionTokenCount() >= request_token_count) {
+      result.min_lossless_count = count;
+    }
+    result.min_device_bytes[count] = plan->shard_bytes + protocol::kDeviceOverheadBytes;
+  }
+  return result;
 }
 
 coding::Code LowerCode(const coding::Code& code, uint32_t data_shard_count) {

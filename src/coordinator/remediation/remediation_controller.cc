@@ -56,7 +56,13 @@ bool RemediationController::FinishReencoding(uint32_t engine_count) {
   const bool can_answer =
       engine_count == view_.GetDataShardCount() &&
       (state == CoordinatorState::kReady || state == CoordinatorState::kImpaired);
-  if (!record.is_reencoding || !(can_answer || IsQuorumLost(view_))) return false;
+  // Outside a re-encoding, a coordinator without an engine acknowledges no request.
+  const bool is_any_loading =
+      std::ranges::any_of(view_.status.coordinators, [](const CoordinatorReport& report) {
+        return report.state == CoordinatorState::kPaused && report.model_digest == kNoModel;
+      });
+  if (!record.is_reencoding || !((can_answer && !is_any_loading) || IsQuorumLost(view_)))
+    return false;
   record.is_reencoding = false;
   ReplaceMaintenanceRecord(record);
   return true;
@@ -65,8 +71,9 @@ bool RemediationController::FinishReencoding(uint32_t engine_count) {
 bool RemediationController::StartTakeover() {
   std::vector<SharedSpare> spares = view_.status.spares;
   // A secured spare becomes a device only if no other one can.
-  std::ranges::stable_partition(
-      spares, [](const SharedSpare& spare) { return spare->coordinator_approvals.empty(); });
+  std::stable_partition(spares.begin(), spares.end(), [](const SharedSpare& spare) {
+    return spare->coordinator_approvals.empty();
+  });
   for (const NodeKey& node : ListFailedNodes(view_)) {
     for (const SharedSpare& spare : spares) {
       Result<std::vector<AdmissionRecord>> approvals = options_.plan_takeover(*spare, node);

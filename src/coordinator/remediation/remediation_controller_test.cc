@@ -75,6 +75,19 @@ TEST_F(RemediationControllerTest, RequestWaitsForAReencodingBeyondTheRefusalTime
   EXPECT_TRUE(RunUntil([&] { return !GetRecord().is_reencoding; }));
 }
 
+TEST_F(RemediationControllerTest, CoordinatorThatLoadsLastAcknowledgesRequests) {
+  StartControllers();
+  KillDevices(2);
+  ASSERT_TRUE(RunUntil([&] { return GetRecord().is_reencoding; }));
+  GetGenerator(1).status.pause_reason = "loading";
+  GetLog(1).SetGeneratorModel(kNoModel, {}, {});
+  engine_count_ = 1;
+  RunFor(10);
+  RequestSpec spec = MakeSpec(10);
+  spec.prompt_model_digest = options_.model_digest;
+  ExpectFullAnswer(OpenStream(1, SubmitRequest(1, spec)), spec);
+}
+
 TEST_F(RemediationControllerTest, RequestIsRefusedIfTheNewCodeLosesItsQuorumToo) {
   StartControllers();
   KillDevices(2);

@@ -46,25 +46,53 @@ DeviceSupplies CountDevices(const RemediationView& view, Predicate is_counted,
   return supplies;
 }
 
-DeviceSupplies CountPresentDevices(const RemediationView& view, Duration max_absent_time,
-                                   Duration grace_time = {}) {
+DeviceSupplies CountPresentDevices(const RemediationView& view, Duration max_absent_time) {
   return CountDevices(
-      view, [&](const NodeTimers& timers) { return timers.absent_time < max_absent_time; },
-      grace_time);
+      view, [&](const NodeTimers& timers) { return timers.absent_time < max_absent_time; });
 }
 
-// Returns the largest k that outvotes the remaining liars and lets one device reboot. For that
-// margin it gives up no request length; it does so only for a quorum. The result can be below 1.
-int32_t FindBestCount(const RemediationView& view, const DeviceSupplies& supplies) {
-  const auto configured_count = static_cast<int32_t>(view.code.GetDataShardCount());
+// Returns how many devices `count` lacks to outvote the remaining liars and let one device reboot,
+// or nullopt if it has no quorum.
+std::optional<int32_t> ComputeShortfall(const RemediationView& view, const DeviceSupplies& supplies,
+                                        int32_t count) {
   const auto configured_margin =
       static_cast<int32_t>(view.code.GetDeviceCount() - view.code.GetQuorumSize(0));
-  auto count = static_cast<int32_t>(view.limits.min_lossless_count);
+  std::optional<int32_t> shortfall;
   for (const DeviceSupply& supply : {supplies.strict, supplies.probation}) {
-    const int32_t margin = std::min(std::max(supply.liar_count, 1), configured_margin);
-    count = std::max(count, supply.GetMaxCount() - margin);
+    const int32_t margin = supply.GetMaxCount() - count;
+    const int32_t target_margin = std::min(std::max(supply.liar_count, 1), configured_margin);
+    if (margin >= 0)
+      shortfall = std::min(shortfall.value_or(INT32_MAX), std::max(target_margin - margin, 0));
   }
-  return std::min({count, supplies.GetMaxCount(), configured_count});
+  return shortfall;
+}
+
+// Returns the largest k with the least shortfall, or 0 if none has a quorum. Only a quorum, and no
+// margin, is worth a shorter request limit. The other arguments are those of CountDevices.
+template <typename Predicate>
+uint32_t FindBestCount(const RemediationView& view, Predicate is_counted, Duration grace_time) {
+  const CodeLimits& limits = view.limits;
+  uint32_t best_count = 0;
+  int32_t best_shortfall = INT32_MAX;
+  for (uint32_t count = view.code.GetDataShardCount(); count >= limits.min_data_shard_count;
+       --count) {
+    if (best_count > 0 && count < limits.min_lossless_count) break;
+    // A device that misreports its memory removes only itself.
+    const uint64_t min_bytes =
+        limits.min_device_bytes.contains(count) ? limits.min_device_bytes.at(count) : 0;
+    const DeviceSupplies supplies = CountDevices(
+        view,
+        [&](const NodeTimers& timers) {
+          return is_counted(timers) && timers.memory_bytes > min_bytes;
+        },
+        grace_time);
+    const int32_t shortfall =
+        ComputeShortfall(view, supplies, static_cast<int32_t>(count)).value_or(INT32_MAX);
+    if (shortfall >= best_shortfall) continue;
+    best_shortfall = shortfall;
+    best_count = count;
+  }
+  return best_count;
 }
 
 void AdvanceNodeTimers(Duration elapsed, uint32_t generation, bool is_present, NodeTimers& timers) {
@@ -95,6 +123,7 @@ void AdvanceTimers(Duration elapsed, RemediationView& view) {
     const bool is_present = IsConvicted(record) ? report.round_trip.has_value()
                                                 : report.state != DeviceState::kUnavailable;
     AdvanceNodeTimers(elapsed, record.generation, is_present, timers);
+    timers.memory_bytes = report.board.memory_bytes.value_or(timers.memory_bytes);
     timers.convicted_time = IsConvicted(record) ? timers.convicted_time + elapsed : Duration();
   }
 }
@@ -152,18 +181,20 @@ std::optional<uint32_t> ChooseProbationSlot(const RemediationView& view) {
 // A device counts towards a lower k only after a long absence, and towards a higher one only after
 // a longer presence. One that reboots or flaps therefore changes nothing.
 uint32_t ChooseDataShardCount(const RemediationView& view) {
-  const auto count = static_cast<int32_t>(view.GetDataShardCount());
-  const auto min_count = static_cast<int32_t>(view.limits.min_data_shard_count);
-  if (min_count == 0) return count;
+  if (view.limits.min_data_shard_count == 0) return view.GetDataShardCount();
+  const uint32_t count = std::max(view.GetDataShardCount(), view.limits.min_data_shard_count);
   const Duration timeout = view.board_failure_timeout;
-  const int32_t upper_count = FindBestCount(view, CountPresentDevices(view, timeout, timeout));
+  const uint32_t upper_count = FindBestCount(
+      view, [&](const NodeTimers& timers) { return timers.absent_time < timeout; }, timeout);
   // Without a code that fits, the devices keep their shards for the return of the others.
-  if (upper_count < min_count) return std::max(count, min_count);
-  const int32_t lower_count =
-      FindBestCount(view, CountDevices(view, [&](const NodeTimers& timers) {
+  if (upper_count == 0) return count;
+  const uint32_t lower_count =
+      FindBestCount(view,
+                    [&](const NodeTimers& timers) {
                       return timers.present_time >= kReturnTimeoutFactor * timeout;
-                    }));
-  return std::clamp(count, std::max(lower_count, min_count), upper_count);
+                    },
+                    /*grace_time=*/{});
+  return std::min(std::max(count, lower_count), upper_count);
 }
 
 bool IsQuorumLost(const RemediationView& view) {

@@ -19,7 +19,8 @@ struct NodeTimers {
   uint32_t generation = 0;
   Duration absent_time{};
   Duration present_time{};
-  Duration convicted_time{};  // Excluded, or on probation.
+  Duration convicted_time{};           // Excluded, or on probation.
+  uint64_t memory_bytes = UINT64_MAX;  // As a device has last reported it.
 };
 
 struct RemediationView {

@@ -105,6 +105,16 @@ TEST_F(RemediationPlannerTest, KeepsTheShardsIfNoCodeFitsTheSurvivors) {
   EXPECT_EQ(Observe(1h), 6);
 }
 
+TEST_F(RemediationPlannerTest, CountsADeviceOnlyForACodeThatItsMemoryHolds) {
+  view_.limits.min_device_bytes = {{5, 3000}, {4, 4000}, {3, 5000}};
+  for (DeviceReport& report : view_.status.devices) report.board.memory_bytes = 3500;
+  SetStates(0, 3, DeviceState::kUnavailable);
+  EXPECT_EQ(Observe(10min), 5);
+  for (DeviceReport& report : view_.status.devices) report.board.memory_bytes = 4500;
+  view_.status.devices[10].board.memory_bytes = 1;
+  EXPECT_EQ(Observe(1s), 4);
+}
+
 TEST_F(RemediationPlannerTest, CountsNoTimeWhileDrainedOrWithoutAModel) {
   SetStates(0, 4, DeviceState::kUnavailable);
   view_.status.maintenance.is_drained = true;
@@ -190,9 +200,9 @@ TEST(CodeLimitsTest, SixBoardsOfFourGigabytesHold13b) {
   const CodeLimits limits =
       FindCodeLimits(*model::GetPresetConfig("13b"), *coding::Code::Create(11, 6, 2),
                      {3, 3'520'000'000, 3'820'000'000});
-  EXPECT_THAT(limits.min_data_shard_count, ::testing::AnyOf(3, 4));
-  EXPECT_GE(limits.min_lossless_count, limits.min_data_shard_count);
-  EXPECT_LT(limits.min_lossless_count, 6);
+  EXPECT_EQ(limits.min_data_shard_count, 4);
+  EXPECT_EQ(limits.min_lossless_count, 4);
+  EXPECT_GT(limits.min_device_bytes.at(4), limits.min_device_bytes.at(5));
 }
 
 }  // namespace

@@ -51,7 +51,7 @@ Mutation MakeSpareTakeover(const std::vector<AdmissionRecord>& approvals,
                        approval.board_serial);
     }
     const std::string key = EncodeSpare(*spare).key;
-    const std::optional<Status> status = add_records(state, transaction);
+    std::optional<Status> status = add_records(state, transaction);
     if (!status) transaction.conditions.push_back({key, state.GetKeyRevision(key)});
     return status;
   };

@@ -90,7 +90,7 @@ SimulatedStation::SimulatedStation(Scheduler& scheduler, const Scenario& scenari
 }
 
 CoordinatorEnvironment SimulatedStation::MakeEnvironment() {
-  const coordinator::CodeLimits limits =
+  coordinator::CodeLimits limits =
       coordinator::FindCodeLimits(model_.GetConfig(), scenario_.code, memory_limits_);
   return {.scheduler = scheduler_,
           .network = network_,
