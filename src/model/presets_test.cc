@@ -27,6 +27,19 @@ TEST_F(PresetTest, TinyModelAndItsAnswerAreTheSameOnEveryPlatform) {
   EXPECT_NE(CreateModel(model.GetConfig(), 2).GetDigest(), model.GetDigest());
 }
 
+// The prompt reaches three narrow blocks.
+TEST_F(PresetTest, TinyModelOfVersionTwoAndItsAnswerAreTheSameOnEveryPlatform) {
+  ModelConfig config = *GetPresetConfig("tiny", 5, 2);
+  config.has_qkv_bias = true;
+  const Model model = CreateModel(config);
+  EXPECT_EQ(FormatHex(model.GetDigest()),
+            "8f3a57c403e75eead871db54956f4daa8633838dac25214e3b74a63cc64ee2f3");
+  const std::vector<TokenId> answer =
+      ReferenceGenerator::Create(model, GetPool())
+          ->GenerateTokens(DrawTokens(270), 8, {.seed = 1, .temperature = 45875, .top_p = 62259});
+  EXPECT_THAT(answer, ElementsAre(216, 346, 421, 162, 238, 301, 278, 358));
+}
+
 TEST_F(PresetTest, WeightsHaveTheDeviationOfAnImport) {
   const auto measure_deviation = [&](uint32_t weight_bits, uint32_t matrix_index) {
     const OwnedMatrix matrix =

@@ -1,6 +1,5 @@
 """Chats on farming, and the retrieval of doses and codes that are buried in them."""
 
-import itertools
 import random
 import re
 from dataclasses import dataclass
@@ -36,19 +35,12 @@ class Fact:
     value: str
 
 
-def format_messages(turns: list[Turn], question: str) -> list[dict[str, str]]:
-    texts = [*itertools.chain.from_iterable(turns), question]
-    return [
-        {"role": "assistant" if index % 2 else "user", "content": text}
-        for index, text in enumerate(texts)
-    ]
-
-
 def sample_turns(model_directory: Path, tokenizer: Tokenizer) -> list[Turn]:
     questions = [question.format(crop) for question in QUESTIONS for crop in CROPS]
     random.Random(1).shuffle(questions)
     bodies = [
-        {"messages": format_messages([], text), "max_tokens": 160, "temperature": 0.7, "seed": seed}
+        {"messages": [{"role": "user", "content": text}], "max_tokens": 160}
+        | {"temperature": 0.7, "seed": seed}
         for seed, text in enumerate(questions)
     ]
     answers = tokenizer.decode_batch(compute_reference_answers(model_directory, bodies))
@@ -98,9 +90,14 @@ def check_retrieval(
     generator = random.Random(seed)
     facts = draw_facts(generator)
     chat = bury_facts(facts, generator.sample(turns, len(turns)), tokenizer, token_count)
-    bodies = [
-        {"messages": format_messages(chat, fact.question), "max_tokens": 24, "temperature": 0}
+    # Small models often evade a question, so each answer begins with the statement.
+    prompts = [
+        format_chat_text([*chat, (fact.question, fact.statement)]).rpartition(f" {fact.value}")[0]
         for fact in facts
+    ]
+    bodies = [
+        {"prompt": encoding.ids, "max_tokens": 9, "temperature": 0}
+        for encoding in tokenizer.encode_batch(prompts)
     ]
     answers = tokenizer.decode_batch(compute_reference_answers(model_directory, bodies))
     return [

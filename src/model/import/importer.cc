@@ -60,6 +60,14 @@ TokenSequences JoinSequences(const TokenSequences& sequences, size_t max_length)
   return joined;
 }
 
+std::string_view GetDivergenceAdvice(const ModelConfig& config) {
+  if (config.has_narrow_cache) return ". --no-narrow-cache may help";
+  if (config.has_qkv_bias && config.arithmetic_version == 1) {
+    return ". With large key biases, a lower --max-context may help";
+  }
+  return "";
+}
+
 constexpr std::string_view kStagingDirectoryName = "import.partial";
 
 class Importer {
@@ -174,10 +182,7 @@ class Importer {
         "the 8-bit model has a KL divergence of {:.4f} nats from the float model, above "
         "--max-divergence {}; this model does not fit the 8-bit activations, which "
         "every --weight-bits uses{}",
-        divergence, options_.max_divergence,
-        config_.model.has_qkv_bias && config_.model.arithmetic_version == 1
-            ? ". With large key biases, a lower --max-context may help"
-            : "");
+        divergence, options_.max_divergence, GetDivergenceAdvice(runner.GetConfig()));
   }
 
   Status MeasureLoss(BatchRunner& runner) {
