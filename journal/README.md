@@ -41,6 +41,7 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 - [slow-networks](slow-networks.md): lanes, a spare share and failover when the round trip is long
 - [transport](transport.md): the TLS transport
 - [request-fan-out](request-fan-out.md): multicast and relays
+- [lean-messages](lean-messages.md): records in place, the event loop, allocation and polling workers
 - [packet-loss](packet-loss.md): parity, TCP probes and the repair timeout
 - [io-thread](io-thread.md): device I/O on a thread of its own, and slow cores
 - [provisioning](provisioning.md): giving blank devices their shards
