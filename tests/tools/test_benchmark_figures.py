@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import re
 import statistics
 import subprocess
 
@@ -50,6 +51,8 @@ def test_the_window_covers_only_the_time_in_which_all_answers_run():
     assert find_common_window(make_clients([0, 1, 2, 3], [1.5, 2.5, 3.5])) == (1.5, 3)
     assert find_common_window(make_clients([0, 1], [2, 3])) is None
     assert find_common_window(make_clients([0, 1], [])) is None
+    assert find_common_window(make_clients([0, 1, 2, 3], [1.5, 2.5, 3.5]), 2) == (2, 3)
+    assert find_common_window(make_clients([0, 1], [0, 1]), 2) is None
     counts = [count_tokens_until([1, 3, 3, 7], time_s) for time_s in (0, 1, 2, 3, 4, 7, 8)]
     assert counts == [0, 1, 1.5, 3, 3.25, 4, 4]
 
@@ -69,22 +72,31 @@ def test_round_times_are_means_of_each_matrix():
     assert format_round_times({"codedlm_weight_rounds_total": 5}) == []
 
 
-def test_scaled_memory_gives_each_layer_the_cache_of_the_full_model(tiny_model):
+def test_the_shape_counts_the_weights_of_all_matrices(tiny_model):
     shape = read_model_shape(tiny_model)
-    assert shape.layer_count == 4
-    assert shape.weight_count == 128 * (4 * (256 + 128 + 3 * 384) + 512)
+    assert (shape.layer_count, shape.weight_count) == (4, 128 * (4 * (256 + 128 + 3 * 384) + 512))
 
-    def plan_cache_megabytes(*arguments):
-        lines = run_command(get_binary_path(), "plan", "--boards", 14, *arguments).splitlines()
-        return [float(line.split()[-2]) for line in lines if "memory for" in line]
 
-    options = make_memory_options(tiny_model, "small", ["--boards", "14", "--namespaces"])
+def test_scaled_memory_admits_and_holds_as_much_as_that_of_the_full_model(tmp_path):
+    preset = ("--preset", "small", "--weight-bits", 5)
+    run_command(
+        get_binary_path(), "model", "generate", *preset, "--layer-count", 2, "--output", tmp_path
+    )
+
+    def plan_station(*arguments):
+        """Returns the MB of a coordinator's cache, and the sessions whose shares a device holds."""
+        plan = run_command(get_binary_path(), "plan", "--boards", 14, *arguments)
+        labels = ("memory for the cache", "memory for cache shares", "cache shares on each device")
+        cache, budget, load = (float(re.search(rf"{label} +([\d.]+)", plan)[1]) for label in labels)
+        return cache, budget / load
+
+    options = make_memory_options(tmp_path, "small", ["--boards", "14", "--namespaces"])
     coordinator_bytes, device_bytes, own_bytes = (word.split("=")[1] for word in options[1::2])
     assert own_bytes == device_bytes
-    scaled = plan_cache_megabytes(
-        *("--model", tiny_model, "--memory-bytes", coordinator_bytes),
+    cache_megabytes, load_count = plan_station(
+        *("--model", tmp_path, "--memory-bytes", coordinator_bytes),
         *("--device-memory-bytes", device_bytes),
     )
-    full = plan_cache_megabytes("--preset", "small", "--weight-bits", shape.weight_bits)
-    assert len(full) == 2
-    assert scaled == pytest.approx([megabytes * 4 / 40 for megabytes in full], abs=0.2)
+    full_cache_megabytes, full_load_count = plan_station(*preset)
+    assert cache_megabytes == pytest.approx(full_cache_megabytes * 2 / 40, abs=0.2)
+    assert load_count == pytest.approx(full_load_count, rel=0.02)

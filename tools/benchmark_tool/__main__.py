@@ -23,7 +23,7 @@ from benchmark_tool import rooflines
 from benchmark_tool.board import measure_board
 from benchmark_tool.emulation import add_emulation_arguments, emulate_hardware, make_thread_options
 from benchmark_tool.kept_station import reset_station
-from benchmark_tool.measures import MEASURES
+from benchmark_tool.measures import MEASURES, PEAK_MEASURE_NAMES
 from benchmark_tool.model_shape import make_memory_options
 from benchmark_tool.station_driver import (
     STALL_MODES,
@@ -142,7 +142,8 @@ def measure_variant(variant: str, arguments: argparse.Namespace) -> list[RunHist
         up_arguments[:0] = make_memory_options(arguments.model, arguments.preset, up_arguments)
     if "--pin-cores" not in up_arguments:
         up_arguments.append("--pin-cores")
-    if shared_prefixes := draw_shared_prefixes(options):
+    runs_peak = any(name in PEAK_MEASURE_NAMES for name, _ in arguments.measures)
+    if shared_prefixes := draw_shared_prefixes(options) if runs_peak else []:
         up_arguments[:0] = ["--coordinator-option", format_shared_prefixes_option(shared_prefixes)]
     with ExitStack() as stack:
         directory = arguments.directory or Path(
@@ -242,6 +243,8 @@ def main() -> int:
     except (LoadToolError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 2
+    except KeyboardInterrupt:
+        return 130
 
 
 if __name__ == "__main__":

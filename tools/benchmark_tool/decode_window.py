@@ -1,7 +1,9 @@
 """The measures of decoding, which count only the time in which all answers run."""
 
 import bisect
+import math
 import statistics
+import sys
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -17,14 +19,17 @@ CONTEXT_TOKEN_COUNT = 900
 SESSION_TOKEN_COUNT = 4000
 QUESTION_TOKEN_COUNT = 4
 # An answer may get this many further tokens while it waits for the others to start.
-SPARE_TOKEN_COUNT = 32
+SPARE_TOKEN_COUNT = 64
+# A cached session can get another owner than the one that computed it. That owner then fetches its
+# blocks from the devices, or computes evicted ones again, during about this many answer tokens.
+SETTLING_TOKEN_COUNT = 400
 
 
 @dataclass(frozen=True)
 class DecodeResult:
     history: RunHistory
-    tokens_per_s: float | None  # None if the answers never ran all at once.
     text: str
+    tokens_per_s: float | None = None  # None if the answers never ran all at once.
 
 
 def count_tokens_until(token_times_s: Sequence[float], time_s: float) -> float:
@@ -36,31 +41,40 @@ def count_tokens_until(token_times_s: Sequence[float], time_s: float) -> float:
     return index + (time_s - previous_s) / (next_s - previous_s)
 
 
-def find_common_window(clients: Sequence[ClientHistory]) -> tuple[float, float] | None:
-    """Returns the times of the latest first token and the earliest last token, if so ordered."""
+def find_common_window(
+    clients: Sequence[ClientHistory], settling_count: int = 0
+) -> tuple[float, float] | None:
+    """Returns the interval in which all answers run, once one has over `settling_count` tokens."""
     if not all(client.token_times_s for client in clients):
         return None
     start_s = max(client.token_times_s[0] for client in clients)
+    settled_times_s = (t for client in clients for t in client.token_times_s[settling_count:])
+    start_s = max(start_s, min(settled_times_s, default=math.inf))
     end_s = min(client.token_times_s[-1] for client in clients)
     return (start_s, end_s) if start_s < end_s else None
 
 
 class _WindowSampler:
-    """Samples the station when the last answer starts, and when the first one ends.
+    """Samples the station at both ends of the interval of find_common_window.
 
     With `token_count`, it ends the run once the mean answer has that many tokens in the window.
     """
 
-    def __init__(self, driver: StationDriver, answer_count: int, token_count: int | None) -> None:
+    def __init__(
+        self, driver: StationDriver, answer_count: int, token_count: int | None, settling_count: int
+    ) -> None:
         self.samples: list[ResourceUsage] = []
         self._station = driver.station
         self._answer_count = answer_count
         self._token_count = token_count
+        self._settling_count = settling_count
         self._start_count = 0.0
 
     def should_cancel(self, clients: list[ClientHistory], time_s: float) -> bool:
-        mean_count = statistics.fmean(len(client.token_ids) for client in clients)
-        if not self.samples and sum(bool(c.token_ids) for c in clients) == self._answer_count:
+        counts = [len(client.token_ids) for client in clients]
+        mean_count = statistics.fmean(counts)
+        do_all_run = len(counts) == self._answer_count and min(counts) > 0
+        if not self.samples and do_all_run and max(counts) > self._settling_count:
             self._start_count = mean_count
             self.samples.append(sample_resource_usage(self._station))
         elif len(self.samples) == 1 and (
@@ -72,15 +86,18 @@ class _WindowSampler:
 
 
 def run_answers(
-    driver: StationDriver, document: JsonObject, window_token_count: int | None = None
+    driver: StationDriver,
+    document: JsonObject,
+    window_token_count: int | None = None,
+    settling_count: int = 0,
 ) -> DecodeResult:
     answer_count = len(document["requests"])
-    sampler = _WindowSampler(driver, answer_count, window_token_count)
+    sampler = _WindowSampler(driver, answer_count, window_token_count, settling_count)
     history = driver.run_document(document, RunOptions(should_cancel=sampler.should_cancel))
     overall = f"overall {figures.format_throughput(history)}"
-    window = find_common_window(history.clients)
+    window = find_common_window(history.clients, settling_count)
     if window is None:
-        return DecodeResult(history, None, f"the {answer_count} answers never all ran; {overall}")
+        return DecodeResult(history, f"the {answer_count} answers never all ran; {overall}")
     start_s, end_s = window
     first_count, last_count = (
         sum(count_tokens_until(client.token_times_s, time_s) for client in history.clients)
@@ -97,7 +114,7 @@ def run_answers(
         usage = sampler.samples[1].subtract_sample(sampler.samples[0])
         text += _format_cache_use(sampler.samples[1], usage)
         text += format_limits(driver, usage, rate * usage.time_s, rate, answer_count, answer_count)
-    return DecodeResult(history, rate, text)
+    return DecodeResult(history, text, rate)
 
 
 def _format_cache_use(end: ResourceUsage, usage: ResourceUsage) -> str:
@@ -127,14 +144,14 @@ def measure_context(driver: StationDriver, request_count: int) -> str:
 def measure_sessions(driver: StationDriver, request_count: int) -> str:
     """Compares decode at distinct long contexts with decode at short ones."""
     options = driver.options
-    max_tokens = options.answer_token_count + SPARE_TOKEN_COUNT
+    settling_count = round(SETTLING_TOKEN_COUNT * options.prompt_scale)
+    max_tokens = settling_count + options.answer_token_count + SPARE_TOKEN_COUNT
     # Admission reserves memory for the prompt and max_tokens, so they total the session's length.
     session_token_count = round(SESSION_TOKEN_COUNT * options.prompt_scale)
     token_count = max(session_token_count - max_tokens - QUESTION_TOKEN_COUNT, 1)
-    short, long = (
-        _run_cached_contexts(driver, [driver.make_prefix(count) for _ in range(request_count)])
-        for count in (1, token_count)
-    )
+    short = _run_cached_contexts(driver, [driver.make_prefix(1) for _ in range(request_count)])
+    prefixes = [driver.make_prefix(token_count) for _ in range(request_count)]
+    long = _run_cached_contexts(driver, prefixes, settling_count)
     ratio = "n/a"
     if short.tokens_per_s and long.tokens_per_s:
         ratio = f"{long.tokens_per_s / short.tokens_per_s:.0%}"
@@ -144,7 +161,9 @@ def measure_sessions(driver: StationDriver, request_count: int) -> str:
     )
 
 
-def _run_cached_contexts(driver: StationDriver, prefixes: list[JsonObject]) -> DecodeResult:
+def _run_cached_contexts(
+    driver: StationDriver, prefixes: list[JsonObject], settling_count: int = 0
+) -> DecodeResult:
     """Runs one answer for each element of `prefixes`, after a run that has cached them."""
     driver.warm_up(has_faults=driver.options.has_faults)
     token_count = driver.options.answer_token_count
@@ -159,5 +178,8 @@ def _run_cached_contexts(driver: StationDriver, prefixes: list[JsonObject]) -> D
         }
 
     # A few answer tokens also make a shared prefix resident on every owner.
-    driver.run_document(make_document(8))
-    return run_answers(driver, make_document(token_count + SPARE_TOKEN_COUNT), token_count)
+    history = driver.run_document(make_document(8))
+    computed_count = history.counters.get("codedlm_prefilled_tokens_total", 0)
+    print(f"cached {computed_count:.0f} tokens in {history.duration_s:.0f} s", file=sys.stderr)
+    document = make_document(settling_count + token_count + SPARE_TOKEN_COUNT)
+    return run_answers(driver, document, token_count, settling_count)

@@ -121,6 +121,11 @@ def run_switch(
         script = "".join(f"link set dev {port} isolated {state}\n" for port in ports)
         run_command("bridge", "-netns", namespace, "-batch", "-", input_text=script)
 
+    def restore_bridge() -> None:
+        set_port_isolation("off")
+        for node in ports.values():
+            NetworkFaults(station).set_link_rate(node, rate)
+
     with _run_emulator(
         *("ip", "netns", "exec", namespace, EMULATOR_PATH, "switch"),
         *("--cores", _format_cores(cores), "--mbit-per-s", rate, "--ports", *ports),
@@ -133,10 +138,12 @@ def run_switch(
                 for end_namespace, interface in list_link_ends(station, node):
                     run_command("tc", "-n", end_namespace, "qdisc", "del", "dev", interface, "root")
             yield
-        finally:
-            set_port_isolation("off")
-            for node in ports.values():
-                NetworkFaults(station).set_link_rate(node, rate)
+        except BaseException:
+            # A terminal's SIGINT also ends `codedlm up`, which deletes the namespaces.
+            with suppress(LoadToolError):
+                restore_bridge()
+            raise
+        restore_bridge()
 
 
 @contextmanager

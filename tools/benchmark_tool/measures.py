@@ -210,3 +210,16 @@ MEASURES: dict[str, tuple[Callable[[StationDriver, int], str], int]] = {
     "slow-port": (measure_slow_port, SESSION_COUNT),
     "rooflines": (measure_rooflines, 12),
 }
+# The measures that run `peak`, and so need its shared prefixes in the station's configuration.
+PEAK_MEASURE_NAMES = frozenset(
+    (
+        "burst",
+        "peak",
+        "fault-cost",
+        "leader-loss",
+        "slow-leader",
+        "paused-store",
+        "one-way-link",
+        "slow-port",
+    )
+)

@@ -13,6 +13,7 @@ from load_tool.errors import LoadToolError
 from load_tool.station import get_binary_path, run_command
 
 LAYER_COUNT_BY_PRESET = {"tiny": 4, "small": 40, "13b": 40}
+PLAN_ROUNDING_BYTES = 50_000
 # The options that `codedlm up` and `codedlm plan` have in common.
 LAYOUT_OPTIONS = ("--boards", "--board-memory-bytes", "--coordinators", "--devices", "-k", "-f")
 
@@ -42,7 +43,7 @@ def read_model_shape(model_directory: Path) -> ModelShape:
 def make_memory_options(
     model_directory: Path, preset: str, up_arguments: Sequence[str]
 ) -> list[str]:
-    """Returns `up` arguments that give each layer as much cache memory as the whole preset has.
+    """Returns `up` arguments that give each layer as much cache memory as in the whole preset.
 
     Both budgets come from `codedlm plan` of the version under test.
     """
@@ -53,17 +54,22 @@ def make_memory_options(
     if "--boards" not in layout:
         layout.setdefault("--devices", "14")  # The default of `up`, but not of `plan`.
     shape = read_model_shape(model_directory)
-    command = [get_binary_path(), "plan", "--tokens", 1, *(w for p in layout.items() for w in p)]
+    command = [get_binary_path(), "plan", "--sessions", 12, *(w for p in layout.items() for w in p)]
     plan = run_command(*command, "--model", model_directory)
     full_plan = run_command(*command, "--preset", preset, "--weight-bits", shape.weight_bits)
 
-    def scale_memory(total_label: str, cache_label: str) -> int:
+    def scale_memory(total_label: str, cache_label: str, factor: float) -> int:
         fixed_bytes = _parse_bytes(plan, total_label) - _parse_bytes(plan, cache_label)
-        layer_bytes = _parse_bytes(full_plan, cache_label) / LAYER_COUNT_BY_PRESET[preset]
-        return math.ceil(fixed_bytes + shape.layer_count * layer_bytes)
+        return math.ceil(fixed_bytes + factor * _parse_bytes(full_plan, cache_label))
 
-    coordinator_bytes = scale_memory("memory of a coordinator", "memory for the cache")
-    device_bytes = scale_memory("memory of a device", "memory for cache shares")
+    layer_ratio = shape.layer_count / LAYER_COUNT_BY_PRESET[preset]
+    coordinator_bytes = scale_memory("memory of a coordinator", "memory for the cache", layer_ratio)
+    # A device's roles rotate with the layers, so its shares are not exactly proportional to them.
+    share_bytes, full_share_bytes = (
+        _parse_bytes(text, "cache shares on each device") for text in (plan, full_plan)
+    )
+    share_ratio = (share_bytes + PLAN_ROUNDING_BYTES) / full_share_bytes
+    device_bytes = scale_memory("memory of a device", "memory for cache shares", share_ratio)
     return [
         *("--coordinator-option", f"memory_bytes={coordinator_bytes}"),
         *("--coordinator-option", f"device_memory_bytes={device_bytes}"),
