@@ -87,3 +87,17 @@ hashes are 2.7%. About 40% of the acknowledgement's time is the emulator's bridg
 | Delayed acknowledgements by `TCP_QUICKACK`, in commit 80fa804e | 8 to 15% fewer per received segment, and 209 against 208 tokens/s on 8 layers. Linux acknowledges anything longer than one segment at once |
 | A clamped window, so that the receive interrupt sends them | It moved 1 to 3 µs out of `recv` on loopback, and nothing on the switch. It would save no CPU time anyway |
 | Replies by UDP | Not built. The model of the rounds gains 3%, and it needs its own congestion control and loss recovery |
+
+## Packet loss
+
+One loop played an owner and 12 devices in a network namespace, with random drops by `nftables`. A round is one multicast of 1,000 bytes and **all** 12 replies of 1,200.
+Cells are µs per round, in three alternating runs of 2,700 rounds.
+
+| Loss | 0f04fac: median | Mean | Now: median | Mean |
+|---|---|---|---|---|
+| 0 | 213, 214, 264 | 220, 219, 262 | 214, 162, 214 | 211, 169, 211 |
+| 1% | 297, 309, 290 | 992, 922, 1,129 | 190, 193, 170 | 833, 891, 961 |
+| 5% | 671, 677, 800 | 3,366, 3,268, 3,348 | 558, 528, 627 | 2,705, 3,173, 3,466 |
+
+Without loss, BBR delivered replies of 3, 8 and 24 kB in a median of 37, 125 and 383 µs through a gigabit `tbf` queue, and CUBIC in 30, 115 and 365, in one run. Starting with
+CUBIC, and changing to BBR at the first losses, might thus save a lone question 1 to 2%. It was not tried on a station.
