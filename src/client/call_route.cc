@@ -16,10 +16,10 @@ void CallRoute::SelectNextCoordinator(bool is_home_dark) {
     return;
   }
   std::vector<net::ServerUrl>& urls = peers_.front().urls;
-  std::ranges::rotate(urls, urls.begin() + 1);
+  std::rotate(urls.begin(), urls.begin() + 1, urls.end());
   if (++peer_failure_count_ < urls.size()) return;
   peer_failure_count_ = 0;
-  std::ranges::rotate(peers_, peers_.begin() + 1);
+  std::rotate(peers_.begin(), peers_.begin() + 1, peers_.end());
   is_at_peer_ = false;
 }
 

@@ -51,7 +51,7 @@ std::vector<PeerStation> SelectPeerStations(std::vector<PeerStation> peers,
   std::minstd_rand generator(std::random_device{}());
   std::ranges::shuffle(peers, generator);
   for (PeerStation& peer : peers) std::ranges::shuffle(peer.urls, generator);
-  std::ranges::stable_partition(peers, &PeerStation::is_ready);
+  std::stable_partition(peers.begin(), peers.end(), [](const auto& peer) { return peer.is_ready; });
   return peers;
 }
 

@@ -78,10 +78,11 @@ client::FailoverOptions ProxyExchange::MakeFailoverOptions(const net::HttpReques
   const bool needs_no_state = IsSubmission(request) || request.path.ends_with("/models");
   if (!needs_no_state && !waits_for_station && options_.peer_name.empty()) return options;
   options.peers = client_.SelectPeers(api::GetBearerToken(request));
-  const auto other_peers = std::ranges::stable_partition(
-      options.peers, [this](const auto& peer) { return peer.name == options_.peer_name; });
-  options.starts_at_peer =
-      other_peers.size() < options.peers.size() || (needs_no_state && client_.IsStationDark());
+  const auto serving_peer =
+      std::ranges::find(options.peers, options_.peer_name, &client::PeerStation::name);
+  const bool has_serving_peer = serving_peer != options.peers.end();
+  if (has_serving_peer) std::iter_swap(options.peers.begin(), serving_peer);
+  options.starts_at_peer = has_serving_peer || (needs_no_state && client_.IsStationDark());
   return options;
 }
 

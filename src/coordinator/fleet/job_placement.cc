@@ -32,8 +32,8 @@ std::vector<uint64_t> ListSharedBlockNames(const BlockNamer& namer,
   }
   std::vector<Digest> digests;
   namer.ExtendNames(scope_key, tokens.first(size), digests);
-  std::vector<uint64_t> names;
-  for (const Digest& digest : digests) names.push_back(DigestHash()(digest));
+  std::vector<uint64_t> names(digests.size());
+  std::ranges::transform(digests, names.begin(), DigestHash());
   return names;
 }
 
