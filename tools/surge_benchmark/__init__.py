@@ -1,0 +1,1 @@
+"""Measures a surge of questions at the stations of a cooperative."""
