@@ -3,6 +3,7 @@
 import os
 import re
 import subprocess
+import time
 from argparse import Namespace
 from pathlib import Path
 
@@ -13,7 +14,8 @@ from benchmark_tool.emulation import run_switch
 from benchmark_tool.figures import format_gaps, list_gaps_s
 from load_tool.errors import LoadToolError
 from load_tool.history import ClientHistory, load_history, save_history
-from load_tool.station import run_command
+from load_tool.processes import wait_until
+from load_tool.station import LocalStation, run_command
 from station_checks import needs_root, run_checked_traffic
 
 SCRIPT_PATH = Path(__file__).resolve().parents[2] / "scripts/benchmark"
@@ -56,6 +58,27 @@ def test_kept_station_forgets_its_liars_and_saved_answers_are_checked_later(tiny
     save_history(history, paths[-1])
     with pytest.raises(LoadToolError, match="exited with 1"):
         run_command(*command)
+
+
+def test_repeated_signals_end_a_run_and_its_station(tiny_model, tmp_path):
+    options = ["--directory", tmp_path, "--tokens", "8000", "--no-faults", "--measures", "decode"]
+    variant = ["--variant", "--coordinators 1 --devices 4 -k 2 -f 1"]
+    with subprocess.Popen([SCRIPT_PATH, "--model", tiny_model, *options, *variant]) as benchmark:
+        try:
+            wait_until((tmp_path / "cluster.json").exists, "the station is ready")
+            station = LocalStation(tmp_path / "cluster.json")
+            wait_until(
+                lambda: station.replicas[0].fetch_metrics()["codedlm_generated_tokens_total"] > 200,
+                "the measure runs",
+            )
+            deadline = time.monotonic() + 120
+            while any(node.process.is_running() for node in station.nodes):
+                assert time.monotonic() < deadline
+                benchmark.terminate()
+                time.sleep(0.001)
+            benchmark.wait(timeout=120)
+        finally:
+            benchmark.kill()
 
 
 def test_a_directory_of_another_station_is_left_unchanged(tiny_model, tmp_path):

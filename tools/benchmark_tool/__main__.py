@@ -39,6 +39,8 @@ from load_tool.history import RunHistory, load_history, save_history
 from load_tool.station import LocalStation, start_station
 from load_tool.users import format_shared_prefixes_option
 
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
 
 def parse_measure(text: str) -> tuple[str, int | None]:
     """Splits NAME or NAME:REQUEST_COUNT."""
@@ -231,8 +233,16 @@ def run_emulation() -> int:
     return 0
 
 
+def interrupt_once(*_: object) -> None:
+    """`timeout` sends its signal twice, and the second would interrupt the cleanup."""
+    for signal_number in STOP_SIGNALS:
+        signal.signal(signal_number, lambda *_: None)
+    raise KeyboardInterrupt
+
+
 def main() -> int:
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops a started station.
+    for signal_number in STOP_SIGNALS:
+        signal.signal(signal_number, interrupt_once)  # Stops a started station.
     subcommands: dict[str, Callable[[], int]] = {
         "check": check_saved_histories,
         "emulate": run_emulation,

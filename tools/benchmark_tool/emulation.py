@@ -17,6 +17,8 @@ from load_tool.processes import find_children
 from load_tool.station import LocalStation, Node, run_command
 
 EMULATOR_PATH = Path(__file__).resolve().parents[2] / "build/bin/codedlm-emulator"
+# Each network namespace has its own value.
+BRIDGE_FILTER_PATH = Path("/proc/sys/net/bridge/bridge-nf-call-iptables")
 SLOW_CORE_COUNT = 4
 SLOW_CORE_SPEED = 1 / 3
 COMPUTE_THREAD_NAMES = ("engine", "io", "worker")
@@ -120,6 +122,10 @@ def run_switch(
     def set_port_isolation(state: str) -> None:
         script = "".join(f"link set dev {port} isolated {state}\n" for port in ports)
         run_command("bridge", "-netns", namespace, "-batch", "-", input_text=script)
+
+    # The bridge still sees each packet, and would filter it on the sending node's core.
+    if BRIDGE_FILTER_PATH.exists():
+        run_command("ip", "netns", "exec", namespace, "tee", BRIDGE_FILTER_PATH, input_text="0")
 
     def restore_bridge() -> None:
         set_port_isolation("off")
