@@ -63,6 +63,27 @@ TEST_P(FixedPointTest, RescalingEqualsItsDefinitionForEveryShiftAndMagnitude) {
   }
 }
 
+TEST_P(FixedPointTest, AddingRescaledValuesEqualsItsDefinitionForEveryShift) {
+  auto multipliers = DrawValues<int16_t>(37, INT16_MIN, INT16_MAX);
+  multipliers[0] = INT16_MIN;
+  for (int shift = 0; shift <= 62; ++shift) {
+    for (const int64_t limit : {int64_t{1000}, kWideLimit}) {
+      auto values = DrawValues<int32_t>(37, INT32_MIN, INT32_MAX);
+      values[0] = shift % 2 == 0 ? INT32_MIN : INT32_MAX;
+      auto sums = DrawValues<int64_t>(37, -limit, limit);
+      std::vector<int64_t> expected = sums;
+      for (size_t i = 0; i < values.size(); ++i) {
+        const int64_t product = int64_t{values[i]} * multipliers[i] * -32768;
+        const int64_t rounded = (product + ((int64_t{1} << shift) >> 1)) >> shift;
+        expected[i] = std::clamp(sums[i] + std::clamp(rounded, -kWideLimit, kWideLimit),
+                                 -kWideLimit, kWideLimit);
+      }
+      AddRescaledToWide(values, multipliers, {-32768, -32 - shift}, sums);
+      ASSERT_EQ(sums, expected) << shift;
+    }
+  }
+}
+
 TEST_P(FixedPointTest, BiasSaturates) {
   std::vector<int32_t> values = {kNarrowLimit, -kNarrowLimit, 5};
   AddBias(std::vector<int32_t>{INT32_MAX, INT32_MIN, -7}, values);
@@ -113,7 +134,7 @@ TEST_P(FixedPointTest, GatedUnitMatchesFloatingPoint) {
 
 TEST_P(FixedPointTest, GatedUnitEqualsItsDefinition) {
   std::vector<int32_t> gate = DrawValues<int32_t>(999, -kNarrowLimit, kNarrowLimit);
-  for (int32_t value = -(17 << 16); value <= 17 << 16; value += std::abs(value) < 99 ? 1 : 8) {
+  for (int32_t value = -(17 << 16); value <= 17 << 16; ++value) {
     gate.push_back(value);
   }
   gate.insert(gate.begin(), {0, 1, -1, kNarrowLimit, -kNarrowLimit});
@@ -153,7 +174,8 @@ TEST_P(FixedPointTest, RopeMatchesFloatingPointAtAnyPosition) {
 }
 
 TEST_P(FixedPointTest, RotationEqualsItsDefinitionAndIsOrthogonal) {
-  for (const size_t size : {2, 4, 6, 18, 32, 70, 128, 576, 896, 1022, 5120}) {
+  for (const size_t size :
+       {2, 4, 6, 8, 16, 18, 32, 64, 70, 128, 256, 512, 576, 896, 1022, 1024, 1536, 2048, 5120}) {
     const auto values = DrawValues<int64_t>(size, -1000, 1000);
     std::vector<int32_t> rotated(size);
     std::vector<int32_t> scratch(size);

@@ -10,6 +10,8 @@
 
 #if defined(__x86_64__)
 #include <immintrin.h>
+#elif defined(__aarch64__)
+#include <arm_neon.h>
 #endif
 
 // Loops over 32-bit lanes, for the operations that g++ vectorizes badly on x86-64: it shuffles the
@@ -143,6 +145,16 @@ void StoreWideProducts(V left, V right, int64_t* products) {
 template <LaneVector V>
 void ForEachLane(V lanes, const auto& function) {
   for (size_t lane = 0; lane < sizeof(V) / sizeof(int32_t); ++lane) function(lanes[lane]);
+}
+#elif defined(__aarch64__)
+inline uint16x8_t MultiplyHigh16(uint16x8_t left, uint16x8_t right) {
+  return vuzp2q_u16(vreinterpretq_u16_u32(vmull_u16(vget_low_u16(left), vget_low_u16(right))),
+                    vreinterpretq_u16_u32(vmull_high_u16(left, right)));
+}
+
+inline void StoreWideProducts(int32x4_t left, int32x4_t right, int64_t* products) {
+  vst1q_s64(products, vmull_s32(vget_low_s32(left), vget_low_s32(right)));
+  vst1q_s64(products + 2, vmull_high_s32(left, right));
 }
 #endif
 
