@@ -18,13 +18,11 @@ namespace {
 // probability of at most about 2^-7.
 constexpr size_t kProbeCount = 4;
 
-kernels::MatrixInput MakeProbes(size_t column_count) {
+std::vector<int8_t> MakeProbes(size_t column_count) {
   std::vector<int8_t> values(kProbeCount * column_count);
   SplitMix64 random(column_count);
   for (int8_t& value : values) value = static_cast<int8_t>(random.DrawBits() | 1);
-  kernels::MatrixInput probes;
-  probes.Assign(values, column_count);
-  return probes;
+  return values;
 }
 
 // Produces the rows of a combination of the segments of a matrix, in values of a type T that must
@@ -38,9 +36,10 @@ class SegmentCombiner {
         coefficients_(coefficients),
         order_(order),
         segment_length_(order.GetSegmentLength()),
-        probes_(MakeProbes(matrix.GetColumnCount())),
         values_(kernels::kPanelRows * matrix.GetColumnCount()),
-        probe_products_(kProbeCount * segment_length_) {}
+        probe_products_(kProbeCount * segment_length_) {
+    probes_.Assign(MakeProbes(matrix.GetColumnCount()), matrix.GetColumnCount());
+  }
 
   Result<EncodedWeightShard> PackCombination(const kernels::PackingOptions& options) {
     Bytes bytes =
@@ -84,8 +83,10 @@ class SegmentCombiner {
   void AddProducts(const kernels::PackedMatrixView& panel, kernels::RowRange rows,
                    int64_t coefficient, size_t shard_row) {
     std::array<int64_t, kProbeCount * kernels::kPanelRows> products;
-    kernels::MultiplyMatrixRows(panel, {0, panel.GetRowCount()}, probes_, products,
-                                kernels::kPanelRows);
+    std::array<int64_t*, kProbeCount> outputs;
+    for (size_t i = 0; i < kProbeCount; ++i) outputs[i] = &products[i * kernels::kPanelRows];
+    kernels::MultiplyMatrixBlock(panel, {0, panel.GetRowCount()}, {0, panel.GetColumnCount()},
+                                 probes_, outputs, /*adds=*/false);
     for (size_t probe = 0; probe < kProbeCount; ++probe) {
       for (size_t i = 0; i < rows.row_count; ++i) {
         probe_products_[probe * segment_length_ + shard_row + i] +=
@@ -140,8 +141,7 @@ bool IsWeightShardIntact(const EncodedWeightShard& shard) {
   const kernels::PackedMatrixView& matrix = view->GetMatrix();
   const size_t row_count = matrix.GetRowCount();
   std::vector<int64_t> products(kProbeCount * row_count);
-  kernels::MultiplyMatrixRows(matrix, {0, row_count}, MakeProbes(matrix.GetColumnCount()), products,
-                              row_count);
+  kernels::MultiplyMatrix(matrix, MakeProbes(matrix.GetColumnCount()), products, row_count);
   return products == shard.probe_products;
 }
 

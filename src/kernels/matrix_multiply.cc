@@ -176,8 +176,11 @@ void SplitOverThreads(ThreadPool* pool, size_t item_count, size_t max_task_count
 }
 
 template <typename Output>
-void MultiplyPackedInput(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
-                         std::span<Output> output, size_t output_stride, ThreadPool* pool) {
+void MultiplyMatrixInto(const PackedMatrixView& matrix, RowRange rows,
+                        std::span<const int8_t> values, std::span<Output> output,
+                        size_t output_stride, ThreadPool* pool) {
+  thread_local MatrixInput input;
+  input.Assign(values, matrix.GetColumnCount(), pool);
   const size_t row_count = rows.row_count;
   const size_t column_count = matrix.GetColumnCount();
   const size_t input_count = input.GetRowCount();
@@ -193,15 +196,6 @@ void MultiplyPackedInput(const PackedMatrixView& matrix, RowRange rows, const Ma
                                               /*adds=*/false);
   SplitOverThreads(pool, multiplication.GetStripCount(), work / kMinTaskMultiplyCount,
                    [&](size_t begin, size_t end) { multiplication.MultiplyStrips(begin, end); });
-}
-
-template <typename Output>
-void MultiplyMatrixInto(const PackedMatrixView& matrix, RowRange rows,
-                        std::span<const int8_t> values, std::span<Output> output,
-                        size_t output_stride, ThreadPool* pool) {
-  thread_local MatrixInput input;
-  input.Assign(values, matrix.GetColumnCount(), pool);
-  MultiplyPackedInput(matrix, rows, input, output, output_stride, pool);
 }
 
 }  // namespace
@@ -234,16 +228,6 @@ void MatrixInput::AssignRows(std::span<const int8_t* const> rows, size_t column_
 size_t MatrixInput::GetRowCount() const { return packed_input_->GetRowCount(); }
 size_t MatrixInput::GetColumnCount() const { return packed_input_->GetColumnCount(); }
 
-void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
-                        std::span<int32_t> output, size_t output_stride) {
-  MultiplyPackedInput(matrix, rows, input, output, output_stride, nullptr);
-}
-
-void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
-                        std::span<int64_t> output, size_t output_stride) {
-  MultiplyPackedInput(matrix, rows, input, output, output_stride, nullptr);
-}
-
 void MultiplyMatrixBlock(const PackedMatrixView& matrix, RowRange rows, ColumnRange columns,
                          const MatrixInput& input, std::span<int32_t* const> outputs, bool adds) {
   const Multiplication<int32_t> multiplication(matrix, rows, columns, input, outputs, adds);
@@ -267,15 +251,9 @@ void MultiplyMatrix(const PackedMatrixView& matrix, std::span<const int8_t> inpu
 }
 
 void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows,
-                        std::span<const int8_t> input, std::span<int32_t> output,
-                        size_t output_stride, ThreadPool* pool) {
-  MultiplyMatrixInto(matrix, rows, input, output, output_stride, pool);
-}
-
-void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows,
                         std::span<const int8_t> input, std::span<int64_t> output,
-                        size_t output_stride, ThreadPool* pool) {
-  MultiplyMatrixInto(matrix, rows, input, output, output_stride, pool);
+                        size_t output_stride) {
+  MultiplyMatrixInto(matrix, rows, input, output, output_stride, nullptr);
 }
 
 }  // namespace codedlm::kernels

@@ -40,11 +40,8 @@ struct ColumnRange {
 
 // As MultiplyMatrix, as if the matrix had only `rows`, which start at a multiple of kPanelRows.
 void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows,
-                        std::span<const int8_t> input, std::span<int32_t> output,
-                        size_t output_stride, ThreadPool* pool = nullptr);
-void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows,
                         std::span<const int8_t> input, std::span<int64_t> output,
-                        size_t output_stride, ThreadPool* pool = nullptr);
+                        size_t output_stride);
 
 namespace internal {
 class PackedInput;
@@ -71,13 +68,6 @@ class MatrixInput {
  private:
   std::unique_ptr<internal::PackedInput> packed_input_;
 };
-
-// As above, on the calling thread. The cost of a call does not depend on the matrix's other rows.
-// It prefetches the start of the rows that follow `rows`, so consecutive ranges are fastest.
-void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
-                        std::span<int32_t> output, size_t output_stride);
-void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows, const MatrixInput& input,
-                        std::span<int64_t> output, size_t output_stride);
 
 // Multiplies the block of `matrix` in `rows` and `columns` by `input`, which has only `columns`, on
 // the calling thread. rows.first_row is a multiple of kPanelRows, and columns.first_column of 32.

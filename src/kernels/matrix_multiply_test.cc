@@ -83,7 +83,7 @@ class MatrixMultiplyTest : public InstructionSetTest {
     // Without the first panel and the last row.
     std::vector<int64_t> range_output(expected.size(), kUntouched);
     MultiplyMatrixRows(matrix, {kPanelRows, row_count - kPanelRows - 1}, input, range_output,
-                       stride, pool);
+                       stride);
     for (size_t i = 0; i < expected.size(); ++i) {
       expected[i] = i % stride < row_count - kPanelRows - 1 ? expected[i + kPanelRows] : kUntouched;
     }
@@ -205,8 +205,10 @@ TEST_P(MatrixMultiplyTest, MultipliesRangesOfOnePackedInputOnSeveralThreads) {
   std::vector<int32_t> output(expected.size());
   ThreadPool(3).ParallelFor(5, [&](size_t range, size_t /*thread_index*/) {
     const size_t first_row = range * 48;
-    MultiplyMatrixRows(matrix, {first_row, std::min<size_t>(48, kRowCount - first_row)}, input,
-                       std::span(output).subspan(first_row), kRowCount);
+    const std::array outputs = {&output[first_row], &output[kRowCount + first_row],
+                                &output[2 * kRowCount + first_row]};
+    MultiplyMatrixBlock(matrix, {first_row, std::min<size_t>(48, kRowCount - first_row)},
+                        {0, kColumnCount}, input, outputs, /*adds=*/false);
   });
   EXPECT_EQ(output, expected);
 }
