@@ -132,8 +132,12 @@ void ShareMultiplier::MultiplyRanges(uint32_t first_block, uint32_t end_block) {
       for (size_t row = 0; row < member->input_layout_.row_count; ++row)
         outputs.push_back(share + row * first.shard_->GetRowCount());
     }
+    // The tiles of a step need not be adjacent.
+    std::optional<size_t> next_row;
+    if (GetThreadCount() == 1 && index + 1 < ranges_.size())
+      next_row = ranges_[index + 1].first_row;
     kernels::MultiplyMatrixBlock(*first.shard_, ranges_[index], columns, input, outputs,
-                                 first_block > 0);
+                                 first_block > 0, next_row);
   };
   if (GetThreadCount() > 1) return pool_->ParallelFor(ranges_.size(), multiply_range);
   for (size_t index = 0; index < ranges_.size(); ++index) multiply_range(index, 0);

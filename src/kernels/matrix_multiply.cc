@@ -32,7 +32,8 @@ template <typename Output>
 class Multiplication {
  public:
   Multiplication(const PackedMatrixView& matrix, RowRange rows, ColumnRange columns,
-                 const MatrixInput& input, std::span<Output* const> outputs, bool adds)
+                 const MatrixInput& input, std::span<Output* const> outputs, bool adds,
+                 std::optional<size_t> next_row)
       : matrix_(matrix),
         rows_(rows),
         columns_(columns),
@@ -40,7 +41,8 @@ class Multiplication {
         packed_input_(input.GetPackedInput()),
         overflow_multiplier_(matrix, columns, packed_input_),
         outputs_(outputs),
-        adds_(adds) {
+        adds_(adds),
+        next_row_(next_row.value_or(rows.first_row + rows.row_count)) {
     CODEDLM_CHECK(rows.first_row % kPanelRows == 0 &&
                   rows.first_row + rows.row_count <= matrix.GetRowCount());
     CODEDLM_CHECK(columns.first_column % internal::kMaxBlockColumns == 0 &&
@@ -125,8 +127,14 @@ class Multiplication {
   void MultiplyPlane(const PlaneLayout& plane, RowRange strip, int32_t* output) const {
     const auto* segment = reinterpret_cast<const int8_t*>(matrix_.GetBytes().data());
     const size_t panel_count = DivideRoundingUp(strip.row_count, kPanelRows);
-    const size_t strip_offset = plane.offset + strip.first_row / kPanelRows * plane.panel_size +
-                                internal::GetPanelSize(columns_.first_column, plane.bits);
+    const auto get_offset = [&](size_t row) {
+      return plane.offset + row / kPanelRows * plane.panel_size +
+             internal::GetPanelSize(columns_.first_column, plane.bits);
+    };
+    const size_t strip_offset = get_offset(strip.first_row);
+    const size_t end_row = strip.first_row + strip.row_count;
+    const size_t next_strip_offset =
+        get_offset(end_row == rows_.first_row + rows_.row_count ? next_row_ : end_row);
     const size_t step_size = internal::GetPanelSize(kStepColumns, plane.bits);
     const size_t step_count =
         RoundUp(columns_.column_count, internal::GetBlockColumns(plane.bits)) / kStepColumns;
@@ -137,7 +145,7 @@ class Multiplication {
     for (size_t step = 0, end_step = 0; step < step_count; step = end_step) {
       end_step = step < last_step ? std::min(step + blocking_steps, last_step) : step_count;
       const size_t next_offset =
-          step < last_step ? (step + distance_steps) * step_size : panel_count * plane.panel_size;
+          step < last_step ? strip_offset + (step + distance_steps) * step_size : next_strip_offset;
       packed_input_.MultiplyPanels({.plane_bits = plane.bits,
                                     .panels = {.segments = {&segment, 1},
                                                .offset = strip_offset + step * step_size,
@@ -146,7 +154,7 @@ class Multiplication {
                                     .panel_count = panel_count,
                                     .first_step = step,
                                     .next_segments = &segment,
-                                    .next_offset = strip_offset + next_offset},
+                                    .next_offset = next_offset},
                                    output, kBatchRows);
     }
   }
@@ -159,6 +167,7 @@ class Multiplication {
   internal::OverflowMultiplier overflow_multiplier_;
   std::span<Output* const> outputs_;
   bool adds_;
+  size_t next_row_;
 };
 
 // Calls process_range(begin, end) for ranges that partition [0, item_count).
@@ -193,7 +202,7 @@ void MultiplyMatrixInto(const PackedMatrixView& matrix, RowRange rows,
 
   const size_t work = row_count * column_count * std::max(input_count, kMemoryBoundInputCount);
   const Multiplication<Output> multiplication(matrix, rows, {0, column_count}, input, outputs,
-                                              /*adds=*/false);
+                                              /*adds=*/false, std::nullopt);
   SplitOverThreads(pool, multiplication.GetStripCount(), work / kMinTaskMultiplyCount,
                    [&](size_t begin, size_t end) { multiplication.MultiplyStrips(begin, end); });
 }
@@ -229,14 +238,18 @@ size_t MatrixInput::GetRowCount() const { return packed_input_->GetRowCount(); }
 size_t MatrixInput::GetColumnCount() const { return packed_input_->GetColumnCount(); }
 
 void MultiplyMatrixBlock(const PackedMatrixView& matrix, RowRange rows, ColumnRange columns,
-                         const MatrixInput& input, std::span<int32_t* const> outputs, bool adds) {
-  const Multiplication<int32_t> multiplication(matrix, rows, columns, input, outputs, adds);
+                         const MatrixInput& input, std::span<int32_t* const> outputs, bool adds,
+                         std::optional<size_t> next_row) {
+  const Multiplication<int32_t> multiplication(matrix, rows, columns, input, outputs, adds,
+                                               next_row);
   multiplication.MultiplyStrips(0, multiplication.GetStripCount());
 }
 
 void MultiplyMatrixBlock(const PackedMatrixView& matrix, RowRange rows, ColumnRange columns,
-                         const MatrixInput& input, std::span<int64_t* const> outputs, bool adds) {
-  const Multiplication<int64_t> multiplication(matrix, rows, columns, input, outputs, adds);
+                         const MatrixInput& input, std::span<int64_t* const> outputs, bool adds,
+                         std::optional<size_t> next_row) {
+  const Multiplication<int64_t> multiplication(matrix, rows, columns, input, outputs, adds,
+                                               next_row);
   multiplication.MultiplyStrips(0, multiplication.GetStripCount());
 }
 

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/thread_pool.h"
@@ -72,10 +73,13 @@ class MatrixInput {
 // Multiplies the block of `matrix` in `rows` and `columns` by `input`, which has only `columns`, on
 // the calling thread. rows.first_row is a multiple of kPanelRows, and columns.first_column of 32.
 // outputs[i][r] is set to, or with `adds` increased by, the product of input row i and matrix row
-// rows.first_row + r; int32 sums wrap. It prefetches `columns` of the rows that follow `rows`.
+// rows.first_row + r; int32 sums wrap. At its end it prefetches `columns` from `next_row`, where
+// the caller's next block starts. The default is the row after `rows`.
 void MultiplyMatrixBlock(const PackedMatrixView& matrix, RowRange rows, ColumnRange columns,
-                         const MatrixInput& input, std::span<int32_t* const> outputs, bool adds);
+                         const MatrixInput& input, std::span<int32_t* const> outputs, bool adds,
+                         std::optional<size_t> next_row = std::nullopt);
 void MultiplyMatrixBlock(const PackedMatrixView& matrix, RowRange rows, ColumnRange columns,
-                         const MatrixInput& input, std::span<int64_t* const> outputs, bool adds);
+                         const MatrixInput& input, std::span<int64_t* const> outputs, bool adds,
+                         std::optional<size_t> next_row = std::nullopt);
 
 }  // namespace codedlm::kernels

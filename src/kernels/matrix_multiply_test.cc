@@ -208,7 +208,7 @@ TEST_P(MatrixMultiplyTest, MultipliesRangesOfOnePackedInputOnSeveralThreads) {
     const std::array outputs = {&output[first_row], &output[kRowCount + first_row],
                                 &output[2 * kRowCount + first_row]};
     MultiplyMatrixBlock(matrix, {first_row, std::min<size_t>(48, kRowCount - first_row)},
-                        {0, kColumnCount}, input, outputs, /*adds=*/false);
+                        {0, kColumnCount}, input, outputs, /*adds=*/false, /*next_row=*/0);
   });
   EXPECT_EQ(output, expected);
 }
