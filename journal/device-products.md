@@ -52,6 +52,7 @@ g++ 12 was the largest obstacle: it computed 60 addresses ahead of a branch and 
 | Prefetch 64 steps ahead instead of 32, with 1, 4 and 12 rows at 5 bits | 1.09, 1.04, 0.99. On Zen 3 the difference was within the noise |
 | Software prefetch also for one row at 8 bits | 1.15 with AVX2; 0.94 with AVX-512, which keeps none |
 | A shorter setup, and masks in memory | 1.01 to 1.03 |
+| For AVX-512, 32 steps ahead instead of 4 KB, or inputs as broadcast operands of every or every second row (all dropped) | 0.90 to 1.02; 0.87 to 1.13; 0.98 to 1.05 |
 | Prefetch of the packed input, or of the values only to L2 (dropped) | 0.99 to 1.00 |
 | Prefetch of the step's next tile instead of the shard's next rows | 1.00 to 1.03, in a test that read every tile in the end |
 
@@ -61,7 +62,8 @@ Entries are sorted by row, so a block of columns scanned all of a panel's, which
 for each entry, and is built only for a matrix that is multiplied in blocks.
 
 The vector loop of [five-bit-kernels](five-bit-kernels.md#overflow-list) had beaten a scalar loop with the input rows outermost. With the entries outermost, the scalar loop was 0 to 5% faster
-than the vector loop for whole rows, at 8 to 32 input rows, and as fast for blocks. The vector loop and the transposed input were deleted.
+than the vector loop for whole rows, at 8 to 32 input rows, and as fast for blocks. With AVX-512 it was up to 7% slower, at 32 rows and 1 entry in 1,000.
+The vector loop and the transposed input were deleted.
 
 ## Result on Zen 3
 
@@ -76,7 +78,9 @@ GMAC/s from DRAM, at commit 1827c2e, which has the kernels of 0.4.0, and at 5f7f
 | In blocks of 1,024 columns, 5 bits | | 94, 113 | |
 | The same, 8 bits | | 89, 106 | |
 
-Blocks are still 9% slower than whole rows, against a target of a few percent.
+Blocks are still 9% slower than whole rows, against a target of a few percent. With AVX-512 on Zen 5 they are 11 to 23% slower.
+One input row lost speed on Zen 3, where a single core reads 20 GB/s: 8-bit shards went from 19 GMAC/s to 17 or 18, and 5-bit shards from 28 to 27. On Zen 5 the same code gained 4 to 30%,
+and dropping the software prefetch or the runs made it slower there. The cause was not found. With many cores at once, both versions ran at the DRAM rate.
 
 The guess that only arithmetic binds was wrong. With 12 cores at once, each read 6 to 10 GB/s in six runs on a noisy host. Parity then ran at 51 to 69 GMAC/s with 8 input rows,
 69 to 105 with 12, and 81 to 108 with 32. Below about 12 rows, DRAM binds there.

@@ -18,9 +18,11 @@ using internal::PlaneLayout;
 
 // The products of this many matrix rows are collected, and then completed and stored together.
 constexpr size_t kBatchRows = internal::OverflowMultiplier::kMaxRowCount;
-// A strip of one panel is prefetched this many steps ahead, and one of two panels half as many.
-// Kernels that read it several times do so for that many steps, while those are in the L1 cache.
+// A strip is prefetched this many steps ahead. Kernels that read it several times do so for that
+// many steps, while those are in the L1 cache.
 constexpr size_t kPrefetchSteps = 64;
+// Two panels that are read once are two streams, and are faster with this shorter distance.
+constexpr size_t kTwoPanelPrefetchBytes = 4096;
 // Smaller products take less time than handing them to another thread.
 constexpr size_t kMinTaskMultiplyCount = size_t{1} << 20;
 // More tasks than threads even out threads that run at different speeds.
@@ -138,7 +140,11 @@ class Multiplication {
     const size_t step_size = internal::GetPanelSize(kStepColumns, plane.bits);
     const size_t step_count =
         RoundUp(columns_.column_count, internal::GetBlockColumns(plane.bits)) / kStepColumns;
-    const size_t distance_steps = kPrefetchSteps >> (packed_input_.GetMaxPanelCount() - 1);
+    const size_t distance_steps =
+        packed_input_.GetMaxPanelCount() == 1 || packed_input_.RereadsPanels()
+            ? kPrefetchSteps
+            : RoundUp(kTwoPanelPrefetchBytes / step_size,
+                      internal::kMaxBlockColumns / kStepColumns);
     const size_t blocking_steps = packed_input_.RereadsPanels() ? distance_steps : step_count;
     // The steps from this one prefetch the start of the next strip.
     const size_t last_step = step_count - std::min(step_count, distance_steps);
