@@ -261,8 +261,9 @@ void RunMatrixProducts(KernelTrial& trial) {
     if (!matrix.IsOk()) return;  // The checksum then differs.
     matrix->UnpackRows<int32_t>(0, kRowCount, values);
     trial.AddOutput(values);
-    for (const size_t input_count : {1, 11}) {
-      const auto input = trial.DrawValues<int8_t>(input_count * kColumnCount, 8);
+    // The count and the width of the inputs select the kernel's instructions.
+    for (const auto& [input_count, input_bits] : {std::pair(1U, 8), {7, 6}, {11, 8}, {12, 4}}) {
+      const auto input = trial.DrawValues<int8_t>(input_count * kColumnCount, input_bits);
       std::vector<int32_t> narrow(input_count * kRowCount);
       std::vector<int64_t> wide(narrow.size());
       MultiplyMatrix(*matrix, input, narrow, kRowCount);
@@ -292,7 +293,7 @@ constexpr std::array<KnownAnswer, 13> kKnownAnswers = {{
     {"narrow attention", RunNarrowAttention, 0x7341e09cd81ff13b},
     {"key bias", RunKeyBias, 0x32c8386f751a1e7d},
     {"block quantization", RunBlockQuantization, 0x65c3b916117896b0},
-    {"matrix products", RunMatrixProducts, 0x2b56a7c592a4254f},
+    {"matrix products", RunMatrixProducts, 0x12af64d4ca44b54c},
 }};
 
 }  // namespace
