@@ -96,3 +96,4 @@ These are **estimates** of the inner loop's share of the `SDOT` peak, from llvm-
 | 5 bits, after | 68% | 81% | 86% | 88% | 90% |
 
 At 8 bits both reach 99 to 100%. The rest at 5 bits is the 14 instructions that extract 8 vectors.
+For whole calls with 12 input rows, with packing and overflow entries, `scripts/arm-cost` estimates 82% of the peak at 5 bits and 93% at 8, and for blocks of the down matrix 79% and 86%.
