@@ -85,6 +85,7 @@ AVX-512 is bound by memory. The others are bound by their instruction count: of 
 
 I expected the softmax within blocks to be twice as fast as the 8-bit cache's. With AVX2 on Zen 5 the two take about as long, 12% of a narrow row. It has fewer instructions, but it
 also multiplies the mean key, and waits for five reductions across lanes for each block and query. What it buys there is the byte weights.
+Running each step of the exponential on all of a block's vectors (1aeae83) gained about 1% of a row, which is within the noise, and was removed.
 
 Narrowing one layer of a block takes 55 to 80 µs, and an estimated 190 on a Cortex-A76. That is 1 to 3 µs for each position, so it was not tuned.
 

@@ -15,23 +15,13 @@ namespace {
 constexpr int16_t kMaxBlockDistance = (16 << kLogitFractionBits) - 1;
 constexpr int kScaleExpansionBits = kNarrowExponentBias - kStepCodeExponentBias;
 
-// Replaces each x by 2^-x in units of 2^-15. x is in units of 2^-kLogitFractionBits, and at most
-// kMaxBlockDistance. The parabola has a relative error of 0.22%. Each step covers all vectors, so
-// that their latencies overlap.
-template <typename S, size_t kCount>
-void ApplyShortExp2(S (&values)[kCount]) {
-  S fractions[kCount];
-  S terms[kCount];
-  CODEDLM_UNROLL for (size_t i = 0; i < kCount; ++i) {
-    fractions[i] = (values[i] & ((1 << kLogitFractionBits) - 1)) << (15 - kLogitFractionBits);
-    terms[i] = MultiplyFractions(fractions[i], S{} + 5680);
-  }
-  CODEDLM_UNROLL for (size_t i = 0; i < kCount; ++i) {
-    terms[i] = MultiplyFractions(fractions[i], 22027 - terms[i]);
-  }
-  CODEDLM_UNROLL for (size_t i = 0; i < kCount; ++i) {
-    values[i] = ShiftRightByLanes(INT16_MAX - terms[i], values[i] >> kLogitFractionBits);
-  }
+// Returns 2^-x in units of 2^-15, for x in units of 2^-kLogitFractionBits and at most
+// kMaxBlockDistance. The parabola has a relative error of 0.22%.
+template <typename S>
+S ComputeShortExp2(S x) {
+  const S fraction = (x & ((1 << kLogitFractionBits) - 1)) << (15 - kLogitFractionBits);
+  const S slope = 22027 - MultiplyFractions(fraction, S{} + 5680);
+  return ShiftRightByLanes(INT16_MAX - MultiplyFractions(fraction, slope), x >> kLogitFractionBits);
 }
 
 // One block's steps, widened once for all queries.
@@ -115,27 +105,17 @@ class BlockWeigher {
     const auto load_distances = [&, shift = distances.shift](size_t i) {
       return (max_score - LoadUnaligned<I>(&scores[i])) >> shift;
     };
-    constexpr size_t kCount = std::min<size_t>(kTilePositions / kShortCount, 4);
     I masses = {};
     S maxima = {};
-    CODEDLM_UNROLL for (size_t begin = 0; begin < kTilePositions; begin += kCount * kShortCount) {
-      S values[kCount];
-      CODEDLM_UNROLL for (size_t j = 0; j < kCount; ++j) {
-        const size_t i = begin + j * kShortCount;
-        values[j] = PackToShorts(load_distances(i), load_distances(i + kIntCount));
-      }
-      CODEDLM_UNROLL for (S& value : values) {
-        value = SelectMinimum(MultiplyFractions(value, factor) + offset, S{} + kMaxBlockDistance);
-      }
-      ApplyShortExp2(values);
-      CODEDLM_UNROLL for (size_t j = 0; j < kCount; ++j) {
-        const size_t i = begin + j * kShortCount;
-        const S exponential = values[j];
-        const S weight = MultiplyFractions(exponential, LoadUnaligned<S>(&value_scales_[i]));
-        StoreUnaligned(weight, &weights[i]);
-        masses = AddPairProducts(exponential, S{} + 1, masses);
-        maxima = i == 0 ? weight : SelectMaximum(maxima, weight);
-      }
+    CODEDLM_UNROLL for (size_t i = 0; i < kTilePositions; i += kShortCount) {
+      const S distance =
+          MultiplyFractions(PackToShorts(load_distances(i), load_distances(i + kIntCount)), factor);
+      const S exponential =
+          ComputeShortExp2(SelectMinimum(distance + offset, S{} + kMaxBlockDistance));
+      const S weight = MultiplyFractions(exponential, LoadUnaligned<S>(&value_scales_[i]));
+      StoreUnaligned(weight, &weights[i]);
+      masses = AddPairProducts(exponential, S{} + 1, masses);
+      maxima = i == 0 ? weight : SelectMaximum(maxima, weight);
     }
     summary.mass = static_cast<uint32_t>(SumLanes(masses));
     summary.max_weight = static_cast<uint16_t>(FindMaxLane(maxima));
