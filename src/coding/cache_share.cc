@@ -250,6 +250,14 @@ RoundShape CacheCodec::GetRoundShape(CacheOperation operation, uint32_t layer, u
   return {block_count, static_cast<uint32_t>(layout_.GetSegmentLength()), rotation};
 }
 
+// Packed integers would give the scores of narrow blocks the width of the first block's.
+TileLayout CacheCodec::GetReplyLayout(CacheOperation operation, uint32_t layer, uint32_t row_count,
+                                      uint32_t block_count) const {
+  TileLayout layout = MakeCacheRoundLayout(GetRoundShape(operation, layer, row_count, block_count));
+  layout.is_packed = operation != CacheOperation::kScores || !layout_.config.has_narrow_cache;
+  return layout;
+}
+
 Bytes CacheCodec::ComputeCacheShare(CacheOperation operation, uint32_t layer, uint32_t row_count,
                                     std::span<const ByteView> block_shares, ByteView input) const {
   CODEDLM_CHECK(layer < layout_.config.layer_count && !block_shares.empty());

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "coding/cache_segment_layout.h"
 #include "coding/code.h"
+#include "coding/tile_layout.h"
 #include "model/model_config.h"
 
 // Erasure coding of full cache blocks: keys across positions, values across channels. A slot's
@@ -68,6 +69,9 @@ class CacheCodec {
 
   RoundShape GetRoundShape(CacheOperation operation, uint32_t layer, uint32_t row_count,
                            uint32_t block_count) const;
+  // Returns how the shares of such a round travel.
+  TileLayout GetReplyLayout(CacheOperation operation, uint32_t layer, uint32_t row_count,
+                            uint32_t block_count) const;
 
   // Returns one slot's packed share of a round, or nothing if the untrusted `input`, at an even
   // address, is malformed. `block_shares` is not empty, each has passed ValidateBlockShare, and

@@ -46,7 +46,7 @@ struct Round {
   Bytes input;
   std::vector<SharedBytes> shares;  // By slot.
   std::unique_ptr<ResultCheck> check;
-  bool is_cache_round = true;
+  bool is_packed = true;
 };
 
 struct Replies {
@@ -62,7 +62,7 @@ void CollectRounds(benchmark::State& state, std::span<const Round> rounds, Repli
   ForEachSlot(GetCode().GetAllSlots() & ~replies.excluded_slots,
               [&](uint32_t slot) { slots.push_back(slot); });
   const auto get_layout = [](const Round& round) {
-    return TileLayout{round.shape, round.shape.segment_length, round.is_cache_round};
+    return TileLayout{round.shape, round.shape.segment_length, round.is_packed};
   };
   // By round and slot: the share, and then the digest.
   std::vector<std::vector<std::vector<SharePiece>>> all_pieces;
@@ -125,7 +125,7 @@ struct WeightLayer {
       round.input = CopyBytes(ViewBytes(DrawActivations(random, row_count * column_count)));
       const std::span<const int8_t> input = ViewElements<int8_t>(round.input);
       round.check = keys.MakeCheck(index, input);
-      round.is_cache_round = false;
+      round.is_packed = false;
       for (const Bytes& shard : shards[index]) {
         round.shares.push_back(
             MakeSharedBytes(ComputeWeightShare(*WeightShardView::Parse(shard), input)));
@@ -305,7 +305,8 @@ struct Session {
 
   Round MakeRound(CacheOperation operation, uint32_t block_count) const {
     SplitMix64 random(2);
-    Round round{codec.GetRoundShape(operation, 0, 1, block_count)};
+    const TileLayout layout = codec.GetReplyLayout(operation, 0, 1, block_count);
+    Round round{.shape = layout.shape, .is_packed = layout.is_packed};
     if (operation == CacheOperation::kScores)
       round.input = CopyBytes(ViewBytes(DrawActivations(random, config.GetQuerySize())));
     if (operation == CacheOperation::kValues)
@@ -337,8 +338,14 @@ void CollectCacheRound(benchmark::State& state, CacheOperation operation) {
   const Round round = GetSession().MakeRound(operation, state.range(0));
   CollectRounds(state, {&round, 1}, {10});
   state.counters["input_bytes"] = round.input.size();
-  state.counters["plain_share_bytes"] = round.shares.front()->size();
-  state.counters["parity_share_bytes"] = round.shares.back()->size();
+  const auto get_reply_size = [&](const SharedBytes& share) {
+    Bytes payload;
+    AppendPiece({round.shape, round.shape.segment_length, round.is_packed}, 0,
+                *UnpackIntegers(*share, round.shape.GetShareValueCount()), {.shares = 1}, payload);
+    return payload.size();
+  };
+  state.counters["plain_reply_bytes"] = get_reply_size(round.shares.front());
+  state.counters["parity_reply_bytes"] = get_reply_size(round.shares.back());
 }
 BENCHMARK_CAPTURE(CollectCacheRound, scores, CacheOperation::kScores)->Arg(kContextBlockCount);
 BENCHMARK_CAPTURE(CollectCacheRound, values, CacheOperation::kValues)->Arg(kContextBlockCount);

@@ -138,7 +138,7 @@ size_t DeviceRound::AppendPiece(uint32_t group_index, coding::TileMask tiles, By
   if (weights_) {
     weights_->AppendPiece(group.layout, group_index, group.first_row, selection, payload);
   } else {
-    coding::AppendPackedPiece(*cache_share_, selection, payload);
+    service_->AppendCachePiece(request_.cache(), *cache_share_, selection, payload);
   }
   return group.layout.CountValues(selection.shares);
 }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "coding/packed_group.h"
+#include "coding/share_piece.h"
 #include "protocol/frames.h"
 
 namespace codedlm::device {
@@ -65,6 +67,20 @@ SharedBytes ShareService::ComputeCacheShare(const proto::CacheRound& round, Byte
   Bytes share = codec_.ComputeCacheShare(*operation, round.layer(), round.row_count(),
                                          round_block_shares_, input);
   return share.empty() ? nullptr : MakeSharedBytes(std::move(share));
+}
+
+void ShareService::AppendCachePiece(const proto::CacheRound& round, ByteView share,
+                                    coding::TileSelection tiles, Bytes& payload) const {
+  const coding::TileLayout layout =
+      codec_.GetReplyLayout(*ConvertCacheOperation(round.operation()), round.layer(),
+                            round.row_count(), round.block_names().size() / sizeof(Digest));
+  // A digest is that of the packed share in either layout.
+  if (layout.is_packed || tiles.shares == 0)
+    return coding::AppendPackedPiece(share, tiles, payload);
+  const uint32_t count = layout.shape.GetShareValueCount();
+  Buffer<int32_t> scores(RoundUp(count, coding::kGroupValueCount));
+  coding::UnpackGroups(share.data(), count, scores.data());
+  coding::AppendPiece({{1, count}, count}, 0, std::span(scores).first(count), tiles, payload);
 }
 
 void ShareService::UpdateBlockBudget() {

@@ -44,6 +44,9 @@ class ShareService {
 
   // Returns the packed share, or null if the request is invalid or a block is missing.
   SharedBytes ComputeCacheShare(const proto::CacheRound& round, ByteView input);
+  // Appends the piece of a reply for the `share` that ComputeCacheShare has returned for `round`.
+  void AppendCachePiece(const proto::CacheRound& round, ByteView share, coding::TileSelection tiles,
+                        Bytes& payload) const;
 
  private:
   void UpdateBlockBudget();

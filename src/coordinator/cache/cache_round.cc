@@ -69,8 +69,8 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
     sketches.push_back({block->index, cache.GetMetadataLayout(block->index).GetSketch(*metadata)});
     spec.candidate_slots &= block->stored_slots;
   }
-  const coding::RoundShape shape = cache.GetCodec().GetRoundShape(
-      round.operation, round.layer, round.row_count, round.blocks.size());
+  spec.layout = cache.GetCodec().GetReplyLayout(round.operation, round.layer, round.row_count,
+                                                round.blocks.size());
   const coding::CacheKeys& keys = cache.GetSealer().GetKeys();
   // `records` keeps the sketches in memory.
   spec.make_check = [&keys, operation = round.operation, layer = round.layer,
@@ -83,8 +83,8 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
   spec.verify_sources = [&cache, &keys, records] {
     return cache.GetSealer().VerifyKeys(keys) && VerifyBlockRecords(cache, records);
   };
-  spec.layout = coding::MakeCacheRoundLayout(shape);
-  spec.reply_bytes = shape.GetShareValueCount() * cache.GetCodec().GetCode().GetDataShardCount() *
+  spec.reply_bytes = spec.layout.shape.GetShareValueCount() *
+                     cache.GetCodec().GetCode().GetDataShardCount() *
                      (round.operation == coding::CacheOperation::kFetch ? 1 : 2);
   spec.parity_cost = kParityCost;
   spec.damage = &cache.GetDamageCounter();

@@ -22,11 +22,12 @@ std::optional<ReplyFormat> ReplyFormat::Create(const device::ServiceSpec& spec,
       cache.row_count() > protocol::kMaxRoundInputRows) {
     return std::nullopt;
   }
-  const coding::RoundShape shape = coding::CacheCodec(spec.code, spec.config)
-                                       .GetRoundShape(*operation, cache.layer(), cache.row_count(),
-                                                      cache.block_names().size() / sizeof(Digest));
-  if (shape.GetShareValueCount() == 0) return std::nullopt;
-  return ReplyFormat{{{0, coding::MakeCacheRoundLayout(shape)}}};
+  const coding::TileLayout layout =
+      coding::CacheCodec(spec.code, spec.config)
+          .GetReplyLayout(*operation, cache.layer(), cache.row_count(),
+                          cache.block_names().size() / sizeof(Digest));
+  if (layout.shape.GetShareValueCount() == 0) return std::nullopt;
+  return ReplyFormat{{{0, layout}}};
 }
 
 std::optional<std::vector<PieceValues>> ReplyFormat::DecodeReply(const SharedBytes& payload) const {
