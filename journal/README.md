@@ -61,6 +61,8 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [coded-attention](coded-attention.md): coded, resident or replicated attention
 - [narrow-attention](narrow-attention.md): the arithmetic and the kernels of 5-bit keys and 4-bit values
 - [cache-shares](cache-shares.md): storing and checking coded blocks
+- [block-sketches](block-sketches.md): the memory of sketches and of the LM head
+- [background-sealing](background-sealing.md): keeping the cache's work out of the passes
 - [cache-repair](cache-repair.md): who rebuilds a lost share
 - [cache-admission](cache-admission.md): dividing memory between three owners
 - [end-user-caches](end-user-caches.md): separating the people who share one API key

@@ -37,6 +37,24 @@ rows on `13b` and 4 on `small`. The formula assumes unicast requests, and was no
 Each session has its own cache rounds. One round for the whole batch would send fewer frames, but a
 hole in one session would make a device useless for all of them.
 
+## Traffic with the narrow cache
+
+`coding_benchmark` has one row of `13b` over 62 blocks at (14, 8), the first of them with 8 bits. Its weights imitate the presets', whose logits have a standard deviation of 5 bits. A model with
+flatter attention has up to 65 bytes for each group of 64, or 165 kB. The times are the owner's on a busy Zen 5 core, and the link's are computed for a gigabit.
+
+| Step, each on top of the previous one | Weights, kB | 8 plain replies of scores, kB | Owner, ms | Link, ms |
+|---|---|---|---|---|
+| 8-bit cache | 317 | 338 | 0.27 | 5.6 |
+| Narrow blocks | 317 | 322 | 0.27 | 5.5 |
+| Weights as bytes with a shift, or as a mask and the nonzero bytes | 58 | 322 | 0.43 | 3.2 |
+| Scores in the Rice code | 58 | 262 | 0.50 | 2.7 |
+
+I had expected narrow keys alone to save 3 bits for each score. They saved less than one, because a packed group of 512 scores spans 64 blocks, and so always had some of the first block. A fetched
+layer shrank from 16.4 to 10.1 kB in a plain share, and from 22.6 to 16.3 kB in a parity share.
+
+Eviction used to take the latest positions of all sessions, so equally long sessions all became partly coded, with two rounds each in every layer. It now empties one session before it touches the next. With
+four equal sessions and room for seven eighths of them, one has cache rounds. The effect on a station's speed was not measured.
+
 ## What the first long run on `13b` found
 
 - **Coordinators reached 4.3 GB** with a budget of 3.5 GB. The accounting was right: `malloc_stats`

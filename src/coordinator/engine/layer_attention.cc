@@ -8,8 +8,9 @@ namespace codedlm::coordinator {
 namespace {
 
 constexpr size_t kMaxActiveFetchCount = 8;
-// Attention that reads fewer bytes for all its rows together is a small task.
-constexpr size_t kMinWorkerBytes = 512 << 10;
+// Attention that reads fewer bytes for all its rows together, in about 10 microseconds, is not
+// worth a worker.
+constexpr size_t kMinWorkerBytes = 64 << 10;
 // What attention reads in about 0.3 ms, counting each row's reads.
 constexpr size_t kMaxTaskBytes = 4 << 20;
 
