@@ -4,7 +4,6 @@
 #include <deque>
 #include <list>
 #include <optional>
-#include <ranges>
 #include <unordered_map>
 #include <utility>
 
@@ -126,10 +125,11 @@ class ReferenceGenerator::Scheduler {
       sequence.tokens = sequence.job.prompt;
       sequence.sampler.emplace(codec_, sequence.job.parameters, sequence.tokens.size());
       sequence.known_count = sequence.tokens.size();
+      const std::vector<TokenId>& expected_answer = sequence.job.expected_answer;
       // The last token of an answer is no input.
-      std::ranges::copy(std::views::take(sequence.job.expected_answer,
-                                         sequence.job.parameters.max_token_count - 1),
-                        std::back_inserter(sequence.tokens));
+      const size_t input_count =
+          std::min<size_t>(expected_answer.size(), sequence.job.parameters.max_token_count - 1);
+      std::copy_n(expected_answer.begin(), input_count, std::back_inserter(sequence.tokens));
       waiting_.pop_front();
     }
   }

@@ -106,11 +106,11 @@ void RecordSystemCall(uint64_t /*plugin*/, unsigned thread_index, int64_t number
 // NOLINTNEXTLINE(readability-identifier-naming)
 extern "C" int qemu_plugin_install(uint64_t plugin, const void* /*info*/, int argument_count,
                                    char** arguments) {
-  using namespace codedlm::testing;
+  namespace tracer = codedlm::testing;
   constexpr std::string_view kPrefix = "output=";
   if (argument_count != 1 || !std::string_view(arguments[0]).starts_with(kPrefix)) return 1;
-  GetTracer().output_path = arguments[0] + kPrefix.size();
-  qemu_plugin_register_vcpu_tb_trans_cb(plugin, RecordTranslation);
-  qemu_plugin_register_vcpu_syscall_cb(plugin, RecordSystemCall);
+  tracer::GetTracer().output_path = arguments[0] + kPrefix.size();
+  qemu_plugin_register_vcpu_tb_trans_cb(plugin, tracer::RecordTranslation);
+  qemu_plugin_register_vcpu_syscall_cb(plugin, tracer::RecordSystemCall);
   return 0;
 }

@@ -20,6 +20,7 @@ const CacheCapacity kPlannedCapacity = [] {
 
 std::vector<DeviceReport> MakeDevicesWithBudgets(const std::vector<uint64_t>& budgets) {
   std::vector<DeviceReport> devices;
+  devices.reserve(budgets.size());
   for (const uint64_t bytes : budgets) {
     devices.push_back({.state = DeviceState::kReady,
                        .board = {.memory_bytes = protocol::kDeviceOverheadBytes + bytes}});
