@@ -120,6 +120,8 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [test-suite](test-suite.md): fitting 2 cores, and fault tests without timing
 - [promise-check](promise-check.md): the independent check of the promises
 - [independent-tests](independent-tests.md): what the testers before version 0.4.0 tried, and what nobody has run
+- [comparable-runs](comparable-runs.md): stalls per second, rooflines, and long sessions on few layers
+- [real-boards](real-boards.md): frequency, memory, ports, and the cost of each step on ARM
 - [emulated-hardware](emulated-hardware.md): emulating a switch and slow cores
 - [baseline](baseline.md): the first version that ran the main job
 - [first-release-figures](first-release-figures.md): the speeds and targets of version 0.1.0
