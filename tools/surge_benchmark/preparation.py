@@ -17,6 +17,7 @@ from surge_benchmark.plan import (
 
 COORDINATOR_COUNT = 3
 STATION_LAYOUT = ("--devices", 1, "-k", 1, "-f", 0)
+BASELINE_VERSION = "0.4.0"  # It accepts that layout without an option.
 FIRST_PORT = 7400
 API_CHAIN_FILE_NAME = "api-chain.pem"
 PORT_KEYS = ("api", "device", "control", "cache", "etcd_client", "etcd_peer", "fleet")
@@ -54,7 +55,9 @@ def _create_station(directory: Path, station_index: int, host: str, prefixes: li
         f"shared_prefixes={json.dumps(prefixes)}",
     ):
         command += ["--coordinator-option", option]
-    run_command(get_binary_path(), *command, "--allow-unsafe-layout")
+    if run_command(get_binary_path(), "--version").split()[-1] != BASELINE_VERSION:
+        command.append("--allow-unsafe-layout")
+    run_command(get_binary_path(), *command)
     spec_path = directory / "station.toml"
     options_text = spec_path.read_text().partition("[[coordinators]]")[0]
     spec_path.write_text(options_text + _format_coordinator_tables(host))
