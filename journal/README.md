@@ -85,6 +85,8 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [demotion](demotion.md): one rule for a coordinator that is slow or partly connected
 - [owner-moves](owner-moves.md): moving answers between owners
 - [fleet](fleet.md): delegation to peer stations
+- [surge](surge.md): a whole cooperative for one station's surge, and the run on 40 machines
+- [continuations](continuations.md): finishing the answers of a dark station
 
 ## The API and clients
 
