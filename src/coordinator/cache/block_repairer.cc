@@ -8,6 +8,9 @@ namespace codedlm::coordinator {
 namespace {
 
 constexpr int64_t kTicksPerSecond = ConvertToTicks(std::chrono::seconds(1));
+// Fetching a block costs the bytes of about 17 tokens of coded attention, so a load that sessions
+// wait for should fill the link. More rounds than this would only delay those of the answers.
+constexpr uint32_t kMaxLoadRoundCount = 3;
 
 }  // namespace
 
@@ -79,13 +82,13 @@ void BlockRepairer::ContinueLoading(std::span<const CachedSequence* const> seque
     });
   };
   // Between its rounds, a rate-limited load is replaced by any load that sessions wait for.
-  const bool is_replaceable = !load_ || (load_->is_background && !load_->is_round_active);
+  const bool is_replaceable = !load_ || (load_->is_background && load_->active_round_count == 0);
   // The repairs of an earlier load hold its values, which no budget counts.
   if (is_replaceable && repairs_.size() <= 1 && !start_repair(false) && !start_promotion() &&
       !load_) {
     start_repair(true);
   }
-  if (load_) FetchNextLayer();
+  if (load_) FetchNextLayers();
 }
 
 bool BlockRepairer::TryStartLoad(const CachedSequence& sequence, size_t max_block_count,
@@ -109,19 +112,24 @@ bool BlockRepairer::TryStartLoad(const CachedSequence& sequence, size_t max_bloc
   return true;
 }
 
-void BlockRepairer::FetchNextLayer() {
-  if (load_->is_round_active || (load_->is_background && allowance_bytes_ <= 0)) return;
-  load_->is_round_active = true;
-  CacheRound round{.layer = load_->layer, .blocks = load_->blocks, .tokens = load_->tokens};
-  round.request.set_lane(lane_);
-  round.request.set_is_background(load_->is_background);
-  StartCacheRound(runner_, cache_, std::move(round),
-                  {.consume = [this](RoundResult result) { RestoreLayer(result); },
-                   .on_accepted = [this] { EndLayer(); },
-                   .on_failed = [this](coding::SlotMask slots) { FailLoad(slots); }});
+void BlockRepairer::FetchNextLayers() {
+  if (load_->is_background && allowance_bytes_ <= 0) return;
+  while (load_->active_round_count < (load_->is_background ? 1 : kMaxLoadRoundCount) &&
+         load_->requested_layer_count < cache_.GetLayout().GetLayerCount()) {
+    ++load_->active_round_count;
+    const uint32_t layer = load_->requested_layer_count++;
+    CacheRound round{.layer = layer, .blocks = load_->blocks, .tokens = load_->tokens};
+    round.request.set_lane(lane_);
+    round.request.set_is_background(load_->is_background);
+    StartCacheRound(runner_, cache_, std::move(round),
+                    {.consume = [this, layer](RoundResult result) { RestoreLayer(layer, result); },
+                     .on_accepted = [this] { EndLayer(); },
+                     .on_failed = [this](coding::SlotMask slots) { FailLoad(slots); }});
+  }
 }
 
 void BlockRepairer::FailLoad(coding::SlotMask failed_slots) {
+  runner_.CancelLane(lane_);
   const CacheBlock* block = load_->blocks.back().block;
   for (const CachedSequence* sequence : get_sequences_()) {
     const std::vector<BlockPin>& blocks = sequence->GetBlocks();
@@ -132,13 +140,13 @@ void BlockRepairer::FailLoad(coding::SlotMask failed_slots) {
 }
 
 // Runs on any thread, while the active round keeps the load unchanged.
-void BlockRepairer::RestoreLayer(RoundResult result) {
+void BlockRepairer::RestoreLayer(uint32_t layer, RoundResult result) {
   for (size_t i = 0; i < load_->blocks.size(); ++i) {
     const uint32_t index = load_->blocks[i].block->index;
     const size_t layer_size = cache_.GetSealedLayout(index).GetLayerValueSize();
     cache_.GetCodec().RestoreLayer(
         result.values, i, index,
-        std::span(load_->values[i]).subspan(load_->layer * layer_size, layer_size));
+        std::span(load_->values[i]).subspan(layer * layer_size, layer_size));
   }
 }
 
@@ -148,9 +156,8 @@ void BlockRepairer::EndLayer() {
   for (const Bytes& values : load_->values) {
     if (load_->is_background) ChargeBytes(values.size() / layer_count * 3 / 2);
   }
-  load_->is_round_active = false;
-  if (++load_->layer < layer_count) {
-    FetchNextLayer();
+  if (--load_->active_round_count > 0 || load_->requested_layer_count < layer_count) {
+    FetchNextLayers();
   } else {
     FinishLoad();
   }

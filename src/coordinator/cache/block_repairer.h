@@ -33,15 +33,15 @@ class BlockRepairer {
   uint64_t GetRepairedShareCount() const { return repaired_share_count_; }
 
  private:
-  // A fetch of all layers of some blocks of one sequence, one layer at a time.
+  // A fetch of all layers of some blocks of one sequence, in one round for each layer.
   struct Load {
     std::vector<BlockPin> pins;
     std::vector<RemoteBlock> blocks;
     std::vector<Bytes> values;
     TokenReader tokens;
-    uint32_t layer = 0;
+    uint32_t requested_layer_count = 0;
     bool is_background = false;
-    bool is_round_active = false;
+    uint32_t active_round_count = 0;
   };
 
   // A block whose missing shares wait for their encoding.
@@ -55,8 +55,8 @@ class BlockRepairer {
   // Starts a load of up to `max_block_count` non-resident blocks that satisfy `is_selected`.
   bool TryStartLoad(const CachedSequence& sequence, size_t max_block_count, bool is_background,
                     const std::function<bool(const CacheBlock&)>& is_selected);
-  void FetchNextLayer();
-  void RestoreLayer(RoundResult result);
+  void FetchNextLayers();
+  void RestoreLayer(uint32_t layer, RoundResult result);
   void EndLayer();
   void FinishLoad();
   void FailLoad(coding::SlotMask failed_slots);
