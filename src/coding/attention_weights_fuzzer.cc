@@ -5,7 +5,9 @@
 
 // The first byte gives the shape. Valid bytes must decode to weights that survive a round trip.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using namespace codedlm;
+  namespace coding = codedlm::coding;
+  using codedlm::Bytes;
+  using codedlm::ByteView;
   if (size == 0) return 0;
   const size_t row_count = 1 + data[0] % 4;
   std::vector<uint16_t> weights(row_count * (1 + data[0] / 4 % 8) * 64);

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <ranges>
 #include <tuple>
 
 #include "coordinator/cache/block_cache.h"
@@ -101,7 +100,8 @@ void BlockCache::TrimSketches(std::span<CacheBlock* const> blocks) {
   for (const CacheBlock* block : blocks) {
     if (block->session_pin_count > 0) session_bytes += block->values->size();
   }
-  for (CacheBlock* block : blocks | std::views::reverse) {
+  for (size_t index = blocks.size(); index-- > 0;) {
+    CacheBlock* block = blocks[index];
     if (GetResidentBudget() >= std::min(session_bytes, plan_.resident_limit_bytes) ||
         block->session_pin_count == 0) {
       return;

@@ -312,10 +312,11 @@ void CachedSequence::AdoptOpenBlock(PartialBlock block) {
 }
 
 void RankSequences(std::vector<RankedSequence> sequences) {
-  const auto resident = std::ranges::stable_partition(sequences, [](const RankedSequence& entry) {
-    return entry.sequence->FindCommonSlots().has_value();
-  });
-  std::ranges::stable_sort(resident, std::greater(), &RankedSequence::max_token_count);
+  const auto resident = std::stable_partition(
+      sequences.begin(), sequences.end(),
+      [](const RankedSequence& entry) { return entry.sequence->FindCommonSlots().has_value(); });
+  std::ranges::stable_sort(resident, sequences.end(), std::greater(),
+                           &RankedSequence::max_token_count);
   uint32_t rank = sequences.size();
   for (const RankedSequence& entry : sequences) {
     for (const BlockPin& block : entry.sequence->GetBlocks())
