@@ -45,3 +45,10 @@ the answer is complete.
   reported as a pause, so the request is eventually refused.
 - A device was shown as unavailable from a malformed reply until its next good share. On an idle
   station that never came (1.3% of simulator seeds). The mark now expires after 3 s.
+
+## Making blocks resident
+
+A load had one round in flight. On two layers of `13b`, 25 follow-ups of 4,000 tokens, most of them on another owner, still ran 884 cache rounds/s in their first 5 s. Fetching a block costs the bytes of
+about 17 tokens of coded attention, so a load that sessions wait for now has three rounds in flight. A second run had no cache round, but it also began to count later, so it does not show this change's own gain.
+
+A follow-up's prompt fetches every layer of its cached blocks and discards them, and the load then fetches them again. Keeping the first copies would halve that traffic; it was not built.
