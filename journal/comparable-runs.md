@@ -52,6 +52,11 @@ Fourteen boards have 56 cores, and the machine has 32.
 It already batched all answers and shared prefixes. Sorting the prompts keeps a prefix in its cache until its last use, and `--verify` computes an answer in chunks of 128 tokens.
 On one core and 4 layers, one answer of 200 tokens then took 1.6 s of CPU time instead of 11.4 s. For 25 answers of 24 tokens it was 3.4 s instead of 3.6 s.
 
+## Other programs on the cores
+
+Runs of both versions alternated between 950 and about 90 tokens/s on one layer, for a minute at a time. The guesses were the disk, the host and TCP. A profile of
+a slow run showed reference computations of idle priority on the station's cores. A polling node calls `sched_yield`, which probably gives such a task a whole time slice. That was not confirmed by an experiment.
+
 ## The start of a run
 
 With a kept `--directory`, a station of 4 layers was ready after 3 s, and without one after 12 s, of which 8 s were the shards. Nothing was changed.
