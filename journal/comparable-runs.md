@@ -35,6 +35,8 @@ The prompts of 25 sessions took 51 and 55 s on 2 layers, which is 17 to 18 minut
 | Scale all cache memory by the layers | Version 0.4.0 admitted 24 sessions on 14 boards. Its full model has room for 1,680 blocks and needs 1,674, and a device's share of 2 layers is 1.2% larger than proportional | The device's memory follows the shares in `codedlm plan` |
 | Cache the prompts, and time the next answers to them | The assigner does not know where a context is resident. The answers ran on coded attention, with about 600 cache rounds a second, while their new owners fetched the blocks | The first 400 answer tokens are not timed |
 
+With both changes, one run of commit 4756a83e on one layer and 14 boards took 55 s with its token check. It had no cache round while it was timed.
+
 The second is also a finding about the product: a follow-up to a long conversation usually starts on another owner.
 
 ## Slow cores for every node
