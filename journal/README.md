@@ -26,6 +26,7 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 - [five-bit-import](five-bit-import.md): calibration, and the trade between traffic and quality
 - [import-completeness](import-completeness.md): adapters, ambiguous weights and failed conversions
 - [query-key-biases](query-key-biases.md): large biases in 8-bit queries and keys
+- [arithmetic-version-2](arithmetic-version-2.md): the blockwise down input, its compatibility, and the accuracy of the narrow cache
 - [wavefront-accuracy](wavefront-accuracy.md): activation steps that are known before the whole row is
 - [self-check](self-check.md): a flipped bit in a coordinator's code
 - [model-memory](model-memory.md): keeping embeddings and source matrices out of memory

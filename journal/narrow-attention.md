@@ -47,7 +47,7 @@ Against a real softmax over the same digits, the weights of 62 random blocks hav
 A query below position 128 has no narrow block, and gets the bits of the 8-bit cache.
 
 The mean does not remove a key bias in a pair that turns within 64 positions, and narrowing multiplies that pair's error by 8. The narrow cache is therefore a
-field of the model, and not part of the arithmetic version. [query-key-biases](query-key-biases.md) has that problem.
+field of the model, and not part of the arithmetic version. [query-key-biases](query-key-biases.md) has that problem and its solution.
 
 ## The kernels
 

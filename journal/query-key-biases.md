@@ -48,7 +48,7 @@ The limit on the change of a score was chosen from the float model's KL divergen
 
 My first limit, 0.25, left the rows with Q = 100 at 0.136 and 0.902.
 
-## Choice
+## Choice for version 1
 
 The importer removes a pair's key bias, or its parallel part, while the estimated change is below 1 nat for the head and below the rounding error that it removes.
 The checkpoint of the problem then measures 0.0012. For Q = 100 and K = 300, the root mean square error of the log probabilities in the last 200 of 1,023 positions fell from 0.363 to
@@ -58,8 +58,31 @@ The checkpoint of the problem then measures 0.0012. For Q = 100 and K = 300, the
 
 ## What needs new arithmetic
 
-A bias in a pair that turns noticeably cannot be removed at import, and an import that it ruins fails. Both simulated changes of the arithmetic remove the whole loss in every row:
+A bias in a pair that turns noticeably cannot be removed at import, and an import of version 1 that it ruins fails. Both simulated changes of the arithmetic remove the whole loss in every row:
 
 - Subtracting each block's mean key, over 64 positions, and adding the query's product with it to the block's scores. The simulation rounded neither the mean nor the query in that product, and both
   need more than 8 bits. It also gave the open block its final mean; a real cache needs an offset that is known earlier, such as the block's first key. That was not measured, nor were biases in fast pairs, where a block's mean is small.
 - Storing keys without their bias, and adding the query's product with the rotated bias. It works for any pair, but costs one more product for each position.
+
+## Choice for version 2
+
+The narrow cache's mean key does not help: a block is narrowed from its 8-bit form, which has already lost the precision. An offset for each block, from the bias at its middle position, would be
+cheap, but leaves most of the bias in a pair that turns within 64 positions. Neither was built.
+
+Version 2 stores keys without the bias of their large pairs, and adds those pairs' product with the unrounded query to each logit. The angle is split into that of the block and that within it, so a pair
+costs two multiplications for each query and position. Its sines have 28 bits, because the 16 of RoPE would leave errors of 0.1 nats at Q K = 100,000. Nothing is dropped any more, so the context's length is irrelevant.
+
+These are the KL divergences that 8-bit imports print, by the method above, with a context of 8,192.
+
+| Q, K | Pair of 32 | Version 1 | Version 2, 8-bit cache | Version 2, narrow cache |
+|---|---|---|---|---|
+| 0, 0 | | 0.0037 | 0.0036 | 0.0038 |
+| 100, 1,000 | 31, the slowest | 0.7631 | 0.0033 | 0.0036 |
+| 30, 300 | 22 | 0.0121 | 0.0039 | 0.0041 |
+| 100, 300 | 22 | 0.1460 | 0.0037 | 0.0039 |
+| 30, 300 | 12 | 0.0248 | 0.0038 | 0.0044 |
+| 10, 100 | 4 | 0.0093 | 0.0058 | 0.0058 |
+| 30, 300 | 0, the fastest | 0.0671 | 0.0075 | 0.0082 |
+
+One row's narrow attention at 4,000 positions of `13b` took 0.52 ms with AVX2 on a busy Zen 5, 0.78 ms with one separate pair in every KV head, and 1.0 ms with four. Those loops are portable code, and not tuned. The importer separates a
+pair only if it removes an estimated 0.02 nats of error, and a tenth of the head's other errors. How many pairs of a trained Qwen model that selects is unknown: it could still not be downloaded.

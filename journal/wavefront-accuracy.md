@@ -58,3 +58,7 @@ values have nearly equal magnitudes, and a step from the deviation is then over 
 
 This model has 2 blocks per row, and 8 for the down matrix. `13b` has 5 and 16, so its first block is a smaller sample of the row.
 The rotation interleaves its outputs: with *n* blocks, source block *b* gives the columns *b*, *b* + *n*, *b* + 2*n* and so on.
+
+## Choice
+
+[Arithmetic version 2](arithmetic-version-2.md) has the 1.07 rule, for the down matrix only, with blocks of consecutive columns.
