@@ -53,15 +53,18 @@ A pass counts as two rows more than it has. That follows from 5.1 tokens/s for o
 ## The rehearsal
 
 `scripts/surge rehearse` ran on 2 cores, with devices that were throttled to those two rates, an 80 ms round trip and 1% loss. A throttled prompt advances 46 tokens/s, against about 60 on `13b`. Each row is one run, and every token equals the reference.
-The stations have about 7.5 questions each, as in the target.
+The working stations have 7 to 10 questions each, as in the target.
 
 | Stations; questions, at the busy one | Faults | Version | Completion p50, p99 | First token p99 |
 |---|---|---|---|---|
 | 3; 22, 18 | None | 0.4.0 | 157, 189 s | 42 s |
 | 3; 22, 18 | None | Now | 145, 182 s | 42 s |
+| 3; 15, 12 | The busy station is dark from 45 s for 90 s | 17f3e3aa | 238, 307 s | 84 s |
 | 5; 38, 25 | The busy station is dark from 45 s for 180 s, and one is cut off from 20 s for 40 s | Now | 320, 396 s | 112 s |
 
 The first two rows do not differ by more than single runs may. Their load is below the former limit, so they show only that the tool runs both versions. "Now" had no merged lanes yet.
+In the third row, the two other stations had 7.5 questions each during the outage, and four answers ended at the busy station after its return. The largest token gap was 12 s at the median, but 69 s for one answer.
+That was not analysed. It may have waited for prefixes that only the dark station had cached, which take up to 23 s each.
 The last row is beyond the 6 minutes, and is no estimate for 40 stations: the outage took a fifth of the capacity, and both cores were saturated, so that a single answer ran at 4.2 tokens/s. Its answers ended
 at the four stations as 8, 8, 9 and 13. The one with 13 had been cut off, and that difference is below the threshold for a move.
 
