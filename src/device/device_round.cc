@@ -58,7 +58,7 @@ DeviceRound::State DeviceRound::GetState() const {
 ByteView DeviceRound::PredictNextWeights() const {
   const coding::WeightShardView* shard =
       service_->GetShards().FindShard(request_.weights().matrix_index() + 1);
-  if (!weights_ || request_.is_bulk() || shard == nullptr) return {};
+  if (!weights_ || request_.is_bulk() || shard == nullptr || !weights_->HasAllInput()) return {};
   const ByteView weights = shard->GetMatrix().GetBytesFromRow(0);
   return weights.first(std::min(weights.size(), kMaxPredictedBytes));
 }
@@ -71,13 +71,15 @@ bool DeviceRound::AddInput(const proto::RoundRequest& frame, const SharedBytes& 
   return true;
 }
 
+bool DeviceRound::HasComputedShares() const {
+  return weights_ && (tiles_.shares & ~GetComputedTiles()) == 0;
+}
+
 Duration DeviceRound::GetStepDelay() const {
-  const coding::TileMask computed_tiles = GetComputedTiles();
-  if (weights_ && (tiles_.shares & ~computed_tiles) == 0)
+  if (HasComputedShares())
     return std::chrono::microseconds(request_.reply_microseconds()) + kDigestDelay;
-  // Unless the round is streamed, shares are due early, so that whole groups exist while the link
-  // still has much to carry.
-  return GetLinkTime(CountValues(computed_tiles)) / (request_.weights().is_streamed() ? 1 : 4);
+  // Shares are due early, so that whole groups exist while the link still has much to carry.
+  return GetLinkTime(CountValues(GetComputedTiles())) / 4;
 }
 
 bool DeviceRound::ComputeCacheShare() {

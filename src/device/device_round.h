@@ -31,7 +31,9 @@ class DeviceRound {
   // State kReceivingInput. Returns false unless `frame` has the next parts.
   bool AddInput(const proto::RoundRequest& frame, const SharedBytes& payload);
 
-  // State kComputing. Returns how long after the start of its replies the next step is due.
+  // Returns whether a weight round has only digests left to compute.
+  bool HasComputedShares() const;
+  // Returns how long after the start of its replies the next step is due.
   Duration GetStepDelay() const;
   // Returns null for a cache round. A ShareMultiplier advances the others, also in kReceivingInput.
   coding::WeightShareComputation* GetWeights() { return weights_ ? &*weights_ : nullptr; }

@@ -135,8 +135,12 @@ RoundServer::EntryIterator RoundServer::FindOrAddRound(uint32_t coordinator_id,
   }
   size_t round_count = 0;
   size_t memory_bytes = 0;
+  TimePoint wavefront_time = TimePoint::min();
   for (const Entry& entry : entries_) {
     if (entry.coordinator_id != coordinator_id) continue;
+    const proto::RoundRequest& other = entry.round.GetRequest();
+    if (other.lane() == request.lane() && other.weights().is_streamed())
+      wavefront_time = entry.input_time + Duration(1);
     ++round_count;
     memory_bytes += entry.round.GetMemoryBytes();
   }
@@ -148,7 +152,7 @@ RoundServer::EntryIterator RoundServer::FindOrAddRound(uint32_t coordinator_id,
   return entries_.insert(entries_.end(),
                          {.coordinator_id = coordinator_id,
                           .round = std::move(*round),
-                          .matrix_count = service->GetSpec().config.GetMatrixCount()});
+                          .wavefront_time = wavefront_time, .matrix_count = service->GetSpec().config.GetMatrixCount()});
 }
 
 // The zero delay delivers all input that has arrived, so superseded rounds are never computed.
@@ -162,20 +166,18 @@ void RoundServer::ScheduleStep() {
 
 void RoundServer::RunStep() {
   ReleaseHeldRounds();
-  if (const auto next = FindNextRound(); next != entries_.end()) {
+  if (const auto [next, end_block] = FindNextStep(); next != entries_.end()) {
     ScheduleStep();
     const bool is_bulk_due = bulk_delay_steps_ >= kMaxBulkDelaySteps;
     bulk_delay_steps_ =
         is_bulk_due || next->round.GetRequest().is_bulk() ? 0 : bulk_delay_steps_ + 1;
-    if (const coding::WeightShareComputation* weights = next->round.GetWeights()) {
-      MultiplyWeights(*next, weights->CountInputBlocks());
+    if (next->round.GetWeights() != nullptr) {
+      MultiplyWeights(*next, end_block);
       predicted_weights_ = next->round.PredictNextWeights();
     } else if (!next->round.ComputeCacheShare()) {
       SendReply(next->coordinator_id, next->round.GetRequest().round_id());
       entries_.erase(next);
     }
-  } else if (MultiplyEarlyBlocks()) {
-    ScheduleStep();
   } else if (!predicted_weights_.empty()) {
     ScheduleStep();
     PrefetchWeights();
@@ -183,35 +185,43 @@ void RoundServer::RunStep() {
   SendDueReplies();
 }
 
-RoundServer::EntryIterator RoundServer::FindNextRound() {
+std::pair<RoundServer::EntryIterator, uint32_t> RoundServer::FindNextStep() {
+  const TimePoint now = loop_.GetTime();
   const bool is_bulk_due = bulk_delay_steps_ >= kMaxBulkDelaySteps;
-  auto next = entries_.end();
-  std::tuple<bool, bool, TimePoint> next_rank;
+  std::pair next(entries_.end(), 0U);
+  std::tuple<bool, bool, std::pair<Urgency, TimePoint>> next_rank;
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
-    if (entry->hold_end_time || entry->round.GetState() != State::kComputing) continue;
+    const uint32_t end_block = FindEndBlock(*entry, now);
+    if (end_block == 0) continue;
     const proto::RoundRequest& request = entry->round.GetRequest();
     const std::tuple rank(request.is_background(), request.is_bulk() != is_bulk_due,
-                          entry->input_time + (entry->start_time - entry->input_time) / 2 +
-                              entry->round.GetStepDelay());
-    if (next != entries_.end() && rank >= next_rank) continue;
-    next = entry;
+                          RankStep(*entry, now));
+    if (next.first != entries_.end() && rank >= next_rank) continue;
+    next = {entry, end_block};
     next_rank = rank;
   }
   return next;
 }
 
-bool RoundServer::MultiplyEarlyBlocks() {
-  const TimePoint now = loop_.GetTime();
-  for (Entry& entry : entries_) {
-    const coding::WeightShareComputation* weights = entry.round.GetWeights();
-    if (weights == nullptr || !entry.round.GetRequest().weights().has_input_blocks()) continue;
-    const uint32_t end_block = std::min(weights->CountInputBlocks(), CountCommonBlocks(entry, now));
-    if (weights->CountMultipliedBlocks() >= end_block) continue;
-    MultiplyWeights(entry, end_block);
-    predicted_weights_ = {};
-    return true;
-  }
-  return false;
+uint32_t RoundServer::FindEndBlock(const Entry& entry, TimePoint now) const {
+  const coding::WeightShareComputation* weights = entry.round.GetWeights();
+  if (!entry.hold_end_time && entry.round.GetState() == State::kComputing)
+    return weights == nullptr ? 1 : weights->CountInputBlocks();
+  if (weights == nullptr || !entry.round.GetRequest().weights().has_input_blocks()) return 0;
+  const uint32_t end_block = std::min(weights->CountInputBlocks(), CountCommonBlocks(entry, now));
+  return weights->CountMultipliedBlocks() < end_block ? end_block : 0;
+}
+
+std::pair<RoundServer::Urgency, TimePoint> RoundServer::RankStep(const Entry& entry, TimePoint now) {
+  const TimePoint deadline =
+      entry.input_time + (entry.start_time - entry.input_time) / 2 + entry.round.GetStepDelay();
+  const bool has_all_input = entry.round.GetState() != State::kReceivingInput;
+  if (entry.round.HasComputedShares())
+    return {has_all_input && now >= deadline ? Urgency::kShortRound : Urgency::kIdleTime, deadline};
+  const proto::WeightRound& work = entry.round.GetRequest().weights();
+  if (work.is_streamed()) return {Urgency::kWavefront, entry.input_time};
+  if (work.has_input_blocks()) return {Urgency::kWavefront, entry.wavefront_time};
+  return {Urgency::kShortRound, deadline};
 }
 
 void RoundServer::MultiplyWeights(Entry& entry, uint32_t end_block) {

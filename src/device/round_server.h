@@ -42,11 +42,17 @@ class RoundServer {
     DeviceRound round;
     TimePoint input_time;  // When its input was complete.
     TimePoint start_time;  // When the link has room for its replies.
+    TimePoint wavefront_time;  // Of a down round: just after its lane's streamed round.
     uint32_t matrix_count = 0;
     std::optional<TimePoint> hold_end_time;  // Set while it is held.
     Duration held_time{};
   };
   using EntryIterator = std::list<Entry>::iterator;
+
+  // A wavefront is a streamed round and the down round that it feeds. Wavefronts run one after the
+  // other: sharing the processor would keep two lanes in the same phase, in which both need the
+  // devices and then both need the owners.
+  enum class Urgency { kShortRound, kWavefront, kIdleTime };
 
   struct Link {
     TimePoint idle_time;  // When it will have carried the replies sent so far.
@@ -64,10 +70,11 @@ class RoundServer {
   TimePoint ReleaseHeldRounds();
   void ScheduleStep();
   void RunStep();
-  // Returns the round that the next step computes, which has all its input.
-  EntryIterator FindNextRound();
-  // Multiplies blocks of an input that is still arriving. Returns false if there are none.
-  bool MultiplyEarlyBlocks();
+  // Returns the round that the next step computes, and its FindEndBlock.
+  std::pair<EntryIterator, uint32_t> FindNextStep();
+  // Returns how many input blocks a step of the round can use, or 0 if it has no work now.
+  uint32_t FindEndBlock(const Entry& entry, TimePoint now) const;
+  static std::pair<Urgency, TimePoint> RankStep(const Entry& entry, TimePoint now);
   void MultiplyWeights(Entry& entry, uint32_t end_block);
   void PrefetchWeights();
   void SendDueReplies();
