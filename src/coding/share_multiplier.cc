@@ -12,8 +12,8 @@ constexpr size_t kRowStep = 2 * kernels::kPanelRows;
 
 }  // namespace
 
-size_t ShareMultiplier::RunStep(WeightShareComputation& first, uint32_t end_block,
-                                std::span<WeightShareComputation* const> others) {
+ShareMultiplier::Step ShareMultiplier::RunStep(WeightShareComputation& first, uint32_t end_block,
+                                               std::span<WeightShareComputation* const> others) {
   TileMask tiles = 0;
   ForEachSlot(first.tiles_.GetTiles(), [&](uint32_t tile) {
     if (first.progress_[tile].block_count < end_block) tiles |= MakeSlotMask(tile);
@@ -24,16 +24,19 @@ size_t ShareMultiplier::RunStep(WeightShareComputation& first, uint32_t end_bloc
   if (first.progress_[tile].row_count > 0) end_block = first.input_layout_.block_count;
   ListMembers(first, tile, end_block, others, members_);
 
-  size_t input_count = 0;
+  Step step;
   for (const WeightShareComputation* member : members_)
-    input_count += member->input_layout_.row_count;
-  const uint64_t row_cost = first.input_layout_.GetColumns(first_block, end_block).column_count *
-                            std::max(input_count, kernels::kMemoryBoundInputCount);
+    step.input_row_count += member->input_layout_.row_count;
+  const size_t column_count = first.input_layout_.GetColumns(first_block, end_block).column_count;
+  const uint64_t row_cost =
+      column_count * std::max(step.input_row_count, kernels::kMemoryBoundInputCount);
   size_t free_count = RoundUp(DivideRoundingUp(kStepCost, row_cost), kRowStep) * GetThreadCount();
   // A step is a part of one tile, or whole tiles that have the same members and blocks.
   ranges_.clear();
   do {
-    free_count -= std::min(free_count, TakeRows(tile, end_block, free_count));
+    const size_t row_count = TakeRows(tile, end_block, free_count);
+    step.weight_count += row_count * column_count;
+    free_count -= std::min(free_count, row_count);
     tiles &= tiles - 1;
     if (tiles == 0 || free_count < first.layout_.tile_length) break;
     tile = std::countr_zero(tiles);
@@ -46,7 +49,7 @@ size_t ShareMultiplier::RunStep(WeightShareComputation& first, uint32_t end_bloc
   } else {
     MultiplyRanges<int64_t>(first_block, end_block);
   }
-  return members_.size() - 1;
+  return step;
 }
 
 void ShareMultiplier::ListMembers(WeightShareComputation& first, uint32_t tile, uint32_t end_block,

@@ -15,14 +15,19 @@ namespace codedlm::coding {
 // step, whichever coordinators they belong to, so that those weights are read from memory once.
 class ShareMultiplier {
  public:
+  struct Step {
+    size_t weight_count = 0;
+    size_t input_row_count = 0;  // Of all rounds in it.
+  };
+
   // With a null `pool`, the calling thread does all the work.
   explicit ShareMultiplier(ThreadPool* pool) : pool_(pool) {}
 
   // Multiplies the next rows of `first` by its blocks below `end_block`, for about 0.1 ms on each
   // thread. Its shares precede its digests. Requires that CountMultipliedBlocks() < end_block <=
-  // CountInputBlocks(). Returns how many of `others` have joined the step.
-  size_t RunStep(WeightShareComputation& first, uint32_t end_block,
-                 std::span<WeightShareComputation* const> others);
+  // CountInputBlocks(). Any of `others` can join the step.
+  Step RunStep(WeightShareComputation& first, uint32_t end_block,
+               std::span<WeightShareComputation* const> others);
 
  private:
   // Some blocks of the input rows of several rounds.

@@ -59,12 +59,14 @@ class ShareMultiplierTest : public ::testing::Test {
     return *kernels::PackedMatrixView::Parse(bytes_);
   }
 
+  // Returns how many rows of other members have joined the step.
   size_t RunStep(ShareMultiplier& multiplier, Member& first, uint32_t end_block) {
     std::vector<WeightShareComputation*> others;
     for (Member& member : members_) {
       if (&member != &first) others.push_back(&member.computation);
     }
-    return multiplier.RunStep(first.computation, end_block, others);
+    return multiplier.RunStep(first.computation, end_block, others).input_row_count -
+           first.parts.row_count;
   }
 
   SplitMix64 random_{1};
@@ -115,7 +117,7 @@ TEST_F(ShareMultiplierTest, RoundsWithTheSameTilesShareEveryStep) {
         .AddParts(row_count);
   }
   for (size_t step = 0; !members_[0].IsDone(); ++step)
-    EXPECT_EQ(RunStep(multiplier, members_[step % 3], 1), 2);
+    EXPECT_EQ(RunStep(multiplier, members_[step % 3], 1), step % 3 == 1 ? 8 : 9);
   for (const Member& member : members_) member.ExpectExactShare(shard);
 }
 

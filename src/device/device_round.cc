@@ -63,6 +63,11 @@ ByteView DeviceRound::PredictNextWeights() const {
   return weights.first(std::min(weights.size(), kMaxPredictedBytes));
 }
 
+bool DeviceRound::IsParityRound(uint32_t slot) const {
+  const coding::Code& code = service_->GetSpec().code;
+  return code.IsParityRole(code.GetRole(slot, groups_[0].layout.shape.rotation));
+}
+
 bool DeviceRound::AddInput(const proto::RoundRequest& frame, const SharedBytes& payload) {
   if (weights_)
     return weights_->AddInput(*payload, frame.first_input_part(), frame.input_part_count());

@@ -26,6 +26,7 @@ class DeviceRound {
   const proto::RoundRequest& GetRequest() const { return request_; }
   // Returns the weights that the lane's next round will probably read first.
   ByteView PredictNextWeights() const;
+  bool IsParityRound(uint32_t slot) const;
   size_t GetMemoryBytes() const { return memory_bytes_; }
 
   // State kReceivingInput. Returns false unless `frame` has the next parts.

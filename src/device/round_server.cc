@@ -152,7 +152,8 @@ RoundServer::EntryIterator RoundServer::FindOrAddRound(uint32_t coordinator_id,
   return entries_.insert(entries_.end(),
                          {.coordinator_id = coordinator_id,
                           .round = std::move(*round),
-                          .wavefront_time = wavefront_time, .matrix_count = service->GetSpec().config.GetMatrixCount()});
+                          .wavefront_time = wavefront_time,
+                          .matrix_count = service->GetSpec().config.GetMatrixCount()});
 }
 
 // The zero delay delivers all input that has arrived, so superseded rounds are never computed.
@@ -212,7 +213,8 @@ uint32_t RoundServer::FindEndBlock(const Entry& entry, TimePoint now) const {
   return weights->CountMultipliedBlocks() < end_block ? end_block : 0;
 }
 
-std::pair<RoundServer::Urgency, TimePoint> RoundServer::RankStep(const Entry& entry, TimePoint now) {
+std::pair<RoundServer::Urgency, TimePoint> RoundServer::RankStep(const Entry& entry,
+                                                                 TimePoint now) {
   const TimePoint deadline =
       entry.input_time + (entry.start_time - entry.input_time) / 2 + entry.round.GetStepDelay();
   const bool has_all_input = entry.round.GetState() != State::kReceivingInput;
@@ -237,7 +239,10 @@ void RoundServer::MultiplyWeights(Entry& entry, uint32_t end_block) {
       other_computations_.push_back(other.round.GetWeights());
     }
   }
-  multiplier_.RunStep(*entry.round.GetWeights(), end_block, other_computations_);
+  const TimePoint start_time = loop_.GetTime();
+  const auto step = multiplier_.RunStep(*entry.round.GetWeights(), end_block, other_computations_);
+  (entry.round.IsParityRound(slot_) ? parity_speed_ : plain_speed_)
+      .RecordStep(step, loop_.GetTime() - start_time);
 }
 
 void RoundServer::PrefetchWeights() {
@@ -277,7 +282,7 @@ TimePoint RoundServer::SendDueRepliesTo(uint32_t coordinator_id) {
     const bool is_congested = transport_.GetQueuedBytes(coordinator_id) > kMaxUnsentBytes;
     DeviceRound::Reply reply = is_congested ? DeviceRound::Reply() : entry->round.TakeReply();
     SendReply(coordinator_id, entry->round.GetRequest().round_id(), std::move(reply.payload),
-              entry->held_time);
+              &*entry);
     link.idle_time += reply.link_time;
     if (is_congested || entry->round.GetState() == State::kDone) entries_.erase(entry);
   }
@@ -311,10 +316,16 @@ RoundServer::EntryIterator RoundServer::FindNextSender(uint32_t coordinator_id) 
 }
 
 void RoundServer::SendReply(uint32_t coordinator_id, uint64_t round_id, Bytes payload,
-                            Duration held_time) {
+                            const Entry* entry) {
   proto::DeviceMessage message;
-  message.mutable_reply()->set_round_id(round_id);
-  message.mutable_reply()->set_held_microseconds(held_time / std::chrono::microseconds(1));
+  proto::RoundReply& reply = *message.mutable_reply();
+  reply.set_round_id(round_id);
+  if (entry != nullptr)
+    reply.set_held_microseconds(entry->held_time / std::chrono::microseconds(1));
+  if (entry != nullptr && entry->round.GetState() == State::kDone) {
+    reply.set_plain_cost(static_cast<float>(plain_speed_.GetCost()));
+    reply.set_parity_cost(static_cast<float>(parity_speed_.GetCost()));
+  }
   transport_.SendFrame(coordinator_id,
                        protocol::MakeFrame(message, MakeSharedBytes(std::move(payload))));
   Link& link = links_[coordinator_id];

@@ -9,6 +9,7 @@
 #include "coding/share_multiplier.h"
 #include "device/device_round.h"
 #include "device/lane_positions.h"
+#include "device/speed_meter.h"
 
 namespace codedlm::device {
 
@@ -40,8 +41,8 @@ class RoundServer {
   struct Entry {
     uint32_t coordinator_id = 0;
     DeviceRound round;
-    TimePoint input_time;  // When its input was complete.
-    TimePoint start_time;  // When the link has room for its replies.
+    TimePoint input_time;      // When its input was complete.
+    TimePoint start_time;      // When the link has room for its replies.
     TimePoint wavefront_time;  // Of a down round: just after its lane's streamed round.
     uint32_t matrix_count = 0;
     std::optional<TimePoint> hold_end_time;  // Set while it is held.
@@ -83,13 +84,15 @@ class RoundServer {
   EntryIterator FindNextSender(uint32_t coordinator_id);
   // An empty `payload` says "not ready".
   void SendReply(uint32_t coordinator_id, uint64_t round_id, Bytes payload = {},
-                 Duration held_time = {});
+                 const Entry* entry = nullptr);
 
   EventLoop& loop_;
   Transport& transport_;
   uint32_t slot_;
   coding::ShareMultiplier multiplier_;
   LanePositions positions_;
+  SpeedMeter plain_speed_;
+  SpeedMeter parity_speed_;
   std::vector<coding::WeightShareComputation*> other_computations_;  // Of the current step.
   std::list<Entry> entries_;                                         // In order of arrival.
   std::vector<Link> links_;                                          // By coordinator id.

@@ -28,11 +28,11 @@ Duration ScaleDuration(Duration duration, double factor) {
 
 }  // namespace
 
-LaneMerger::LaneMerger(EventLoop& loop, CoordinatorLinks& peers, const RoundRunner& runner,
+LaneMerger::LaneMerger(EventLoop& loop, CoordinatorLinks& peers, const DeviceTimings& timings,
                        uint32_t device_count, std::function<void()> on_wake)
     : loop_(loop),
       links_(peers),
-      runner_(runner),
+      timings_(timings),
       device_count_(device_count),
       on_wake_(std::move(on_wake)),
       peers_(peers.GetCoordinatorCount()),
@@ -50,7 +50,8 @@ std::optional<MergePlan> LaneMerger::TryStartPass(uint32_t row_count) {
     notice_.set_row_count(row_count);
     notice_.clear_device_costs();
     for (uint32_t slot = 0; slot < device_count_; ++slot)
-      notice_.add_device_costs(static_cast<float>(runner_.GetDeviceCost(slot)));
+      notice_.add_device_costs(static_cast<float>(timings_.GetRelativeCost(slot)));
+    notice_.set_parity_cost(static_cast<float>(timings_.GetParityCost()));
   }
   if (const TimePoint end_time = FindWaitEnd(); now < end_time) {
     if (!was_waiting) SendNotice(Duration::zero(), true);
@@ -125,6 +126,7 @@ MergePlan LaneMerger::MakePlan() const {
     if (!is_own && !IsAtStart(peers_[id])) continue;
     if (notice.device_costs_size() != static_cast<int>(device_count_)) continue;
     ++plan.owner_count;
+    plan.parity_cost = std::max<double>(plan.parity_cost, notice.parity_cost());
     plan.row_count += notice.row_count();
     for (uint32_t slot = 0; slot < device_count_; ++slot)
       plan.device_costs[slot] += notice.device_costs(static_cast<int>(slot));

@@ -7,8 +7,9 @@
 
 #include "base/event_loop.h"
 #include "coordinator/cache/coordinator_links.h"
+#include "coordinator/rounds/device_timings.h"
 #include "coordinator/rounds/hold_budget.h"
-#include "coordinator/rounds/round_runner.h"
+#include "coordinator/rounds/round_spec.h"
 
 namespace codedlm::coordinator {
 
@@ -18,7 +19,7 @@ namespace codedlm::coordinator {
 class LaneMerger final : private CoordinatorObserver {
  public:
   // `on_wake` says that TryStartPass should be called again.
-  LaneMerger(EventLoop& loop, CoordinatorLinks& peers, const RoundRunner& runner,
+  LaneMerger(EventLoop& loop, CoordinatorLinks& peers, const DeviceTimings& timings,
              uint32_t device_count, std::function<void()> on_wake);
 
   // Returns the plan of a pass that must start now, or nullopt while a peer is worth waiting for.
@@ -53,7 +54,7 @@ class LaneMerger final : private CoordinatorObserver {
 
   EventLoop& loop_;
   CoordinatorLinks& links_;
-  const RoundRunner& runner_;
+  const DeviceTimings& timings_;
   uint32_t device_count_;
   std::function<void()> on_wake_;
   std::vector<Peer> peers_;

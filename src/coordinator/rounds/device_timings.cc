@@ -22,6 +22,20 @@ constexpr double kMaxRelativeCost = 64;
 // gives a device that gets no tiles another chance.
 constexpr double kCostGain = 0.02;
 constexpr double kCostDecay = 0.003;
+// A device that reports its speed may be this much later than the median without a correction.
+constexpr double kToleratedExcess = 0.3;
+constexpr double kMinReportedCost = 0.5;
+constexpr double kMaxReportedCost = 16;
+constexpr Duration kReportLifetime = std::chrono::seconds(1);
+// A parity share is also 3 bits per value longer on the link.
+constexpr double kMinParityCost = 1.15;
+constexpr double kMaxParityCost = 3;
+
+double FindMedian(std::vector<double> values) {
+  const auto median = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
 
 }  // namespace
 
@@ -67,7 +81,40 @@ void DeviceTimings::CountTimeout(Device& device, TimePoint now) {
   if (++device.timeout_count < 2) return;
   device.demotion_end_time =
       now + ComputeBackoff(device.timeout_count - 2, kDemotionPeriod, kMaxDemotionPeriod);
-  device.relative_cost = std::min(kMaxRelativeCost, 1.5 * device.relative_cost);
+  device.observed_cost = std::min(kMaxRelativeCost, 1.5 * device.observed_cost);
+}
+
+void DeviceTimings::RecordSpeed(uint32_t slot, double plain_cost, double parity_cost,
+                                TimePoint now) {
+  if (!std::isnormal(plain_cost) || !std::isnormal(parity_cost) || plain_cost < 0 ||
+      parity_cost < 0)
+    return;
+  Device& device = devices_[slot];
+  device.plain_cost = plain_cost;
+  device.parity_cost = parity_cost;
+  device.report_time = now;
+}
+
+void DeviceTimings::UpdateReportedCosts(TimePoint now) {
+  std::vector<double> plain_costs;
+  std::vector<double> parity_costs;
+  for (Device& device : devices_) {
+    device.reported_cost = 1;
+    if (now > device.report_time + kReportLifetime) device.plain_cost = 0;
+    if (device.plain_cost == 0) continue;
+    plain_costs.push_back(device.plain_cost);
+    parity_costs.push_back(device.parity_cost);
+  }
+  if (plain_costs.empty()) return;
+  const double plain_median = FindMedian(std::move(plain_costs));
+  const double parity_median = FindMedian(std::move(parity_costs));
+  parity_cost_ = std::clamp(parity_median / plain_median, kMinParityCost, kMaxParityCost);
+  for (Device& device : devices_) {
+    if (device.plain_cost == 0) continue;
+    device.reported_cost =
+        std::clamp((device.plain_cost / plain_median + device.parity_cost / parity_median) / 2,
+                   kMinReportedCost, kMaxReportedCost);
+  }
 }
 
 void DeviceTimings::RecordReply(uint32_t slot, TimePoint now) {
@@ -91,8 +138,12 @@ void DeviceTimings::RecordCompletion(uint32_t slot, Duration latency, Duration m
   device.latency += (latency - device.latency) / 16;
   const double excess = std::chrono::duration<double>(latency - median_latency) /
                         std::max(median_latency, kMinSilenceLimit / 8);
-  const double cost = planned_cost * (1 + std::clamp(excess, -1.0, 1.0));
-  device.relative_cost = std::clamp(std::lerp(device.relative_cost, cost, kCostGain),
+  const bool has_report = device.plain_cost > 0;
+  const double cost =
+      std::max(planned_cost / device.reported_cost *
+                   (1 + std::clamp(excess - (has_report ? kToleratedExcess : 0), -1.0, 1.0)),
+               has_report ? 1.0 : 0.0);
+  device.observed_cost = std::clamp(std::lerp(device.observed_cost, cost, kCostGain),
                                     kMinRelativeCost, kMaxRelativeCost);
 }
 
@@ -101,7 +152,7 @@ void DeviceTimings::RecordRound(Duration median_latency, bool is_hedged) {
   if (is_hedged) median_latency = std::min(median_latency, GetRoundTimeout() / 2);
   peak_latency_ = std::max(median_latency, peak_latency_ - peak_latency_ / 32);
   silence_limit_ = std::max(kMinSilenceLimit, silence_limit_ - silence_limit_ / 256);
-  for (Device& device : devices_) device.relative_cost += (1 - device.relative_cost) * kCostDecay;
+  for (Device& device : devices_) device.observed_cost += (1 - device.observed_cost) * kCostDecay;
 }
 
 }  // namespace codedlm::coordinator

@@ -9,8 +9,10 @@
 
 namespace codedlm::coordinator {
 
-// What a coordinator has observed of each device's speed, and how long it waits for a device. It
-// uses arrival times only, so a device cannot claim a speed that it does not have.
+// What a coordinator knows of each device's speed, and how long it waits for a device.
+//
+// Pacing hides a device's speed unless it is too slow, so devices report theirs. A report only
+// divides the tiles, and arrival times correct it, so a false one gains a device nothing.
 class DeviceTimings {
  public:
   explicit DeviceTimings(uint32_t device_count) : devices_(device_count) {}
@@ -20,7 +22,11 @@ class DeviceTimings {
   // Returns the slots that keep being late, and should be asked only if the others do not suffice.
   coding::SlotMask GetDemotedSlots(TimePoint now) const;
   // Returns how many times longer than an average device the slot takes.
-  double GetRelativeCost(uint32_t slot) const { return devices_[slot].relative_cost; }
+  double GetRelativeCost(uint32_t slot) const {
+    return devices_[slot].reported_cost * devices_[slot].observed_cost;
+  }
+  // Returns how many times longer a parity shard takes than a plain one, or 0 if that is unknown.
+  double GetParityCost() const { return parity_cost_; }
   // Returns a moving average of the time from a request to its last share.
   Duration GetLatency(uint32_t slot) const { return devices_[slot].latency; }
   TimePoint GetLastReplyTime(uint32_t slot) const { return devices_[slot].reply_time; }
@@ -35,6 +41,9 @@ class DeviceTimings {
   // Records that a round has ended without a device's spare share. One device is always last, so
   // this counts as a timeout only if the device then stays silent for the silence limit.
   void RecordMissedRound(uint32_t slot, TimePoint now);
+  // Records the untrusted figures of a RoundReply, which UpdateReportedCosts then uses.
+  void RecordSpeed(uint32_t slot, double plain_cost, double parity_cost, TimePoint now);
+  void UpdateReportedCosts(TimePoint now);
   // Records any reply, keep-alives included.
   void RecordReply(uint32_t slot, TimePoint now);
   // Records that a device was in time for a whole round, and had sent its shares after `latency`.
@@ -56,13 +65,18 @@ class DeviceTimings {
     bool is_timeout_counted = true;
     TimePoint demotion_end_time;
     uint32_t timeout_count = 0;  // Since its last timely round.
-    double relative_cost = 1;
+    double plain_cost = 0;       // 0 without a recent report.
+    double parity_cost = 0;
+    TimePoint report_time;
+    double reported_cost = 1;  // Relative to the median device.
+    double observed_cost = 1;  // The correction from arrival times.
     Duration latency{};
   };
 
   static void CountTimeout(Device& device, TimePoint now);
 
   std::vector<Device> devices_;
+  double parity_cost_ = 0;
   Duration silence_limit_ = kMinSilenceLimit;
   Duration peak_latency_{};  // A slowly decaying maximum of the rounds' median latencies.
 };

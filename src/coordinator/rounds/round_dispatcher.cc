@@ -103,27 +103,19 @@ TilePlan RoundDispatcher::PlanRequests(const Round& round) const {
   share_count =
       std::clamp(coding::CountSlots(demand.candidate_slots), share_count, preferred_count);
   reply_count = std::max(reply_count, share_count);
-  const Seconds tile_time = Seconds(std::max(spec.share_time, Duration(1))) / demand.tile_count;
-  coding::ForEachSlot(demand.candidate_slots, [&](uint32_t slot) {
-    if (is_first_request && spec.request.is_bulk())
-      demand.backlogs[slot] = kBacklogWeight * EstimateDeviceBacklog(slot) / tile_time;
-    const bool is_parity = code.IsParityRole(code.GetRole(slot, spec.layout.shape.rotation));
-    demand.tile_costs[slot] =
-        GetPlannedCost(round, slot) * (is_parity && !is_latency_bound ? spec.parity_cost : 1);
-  });
-  if (is_latency_bound) {
-    demand.device_cost = std::numeric_limits<double>::infinity();
-  } else if (is_first_request) {
-    demand.device_cost = EstimateDeviceCost(round) / tile_time.count();
-  }
+  SetCosts(round, is_latency_bound, demand);
+  const auto plan_tiles = [&] {
+    return is_first_request && spec.merge ? PlanCommonTiles(demand, eligible_slots)
+                                          : PlanTiles(demand);
+  };
 
   const coding::SlotMask demoted_slots =
       demand.candidate_slots & (timings_.GetDemotedSlots(now) | devices_.FindSuspendedSlots());
   demand.candidate_slots &= ~demoted_slots;
-  TilePlan plan = PlanTiles(demand);
+  TilePlan plan = plan_tiles();
   if ((plan.lacks_shares || plan.lacks_digests) && demoted_slots != 0) {
     demand.candidate_slots |= demoted_slots;
-    plan = PlanTiles(demand);
+    plan = plan_tiles();
   }
   if (plan.lacks_shares) return {.lacks_shares = true};
   // Whichever device wakes first then confirms the result, and the lane continues meanwhile.
@@ -134,13 +126,31 @@ TilePlan RoundDispatcher::PlanRequests(const Round& round) const {
   return plan;
 }
 
-double RoundDispatcher::EstimateDeviceCost(const Round& round) const {
-  // The owners of a merged round differ in their rows and round trips, and must reach one plan.
-  if (const MergePlan* merge = round.spec.merge.get())
-    return kDeviceCostPerRow.count() *
-           (1 + 1.0 * merge->row_count / merge->owner_count / merge->lane_count);
-  return (kDeviceCostPerRow * round.row_count + kDeviceCostPerRoundTrip * devices_.GetRoundTrip())
-      .count();
+void RoundDispatcher::SetCosts(const Round& round, bool is_latency_bound,
+                               TileDemand& demand) const {
+  const coding::Code& code = devices_.GetCode();
+  const RoundSpec& spec = round.spec;
+  const bool is_first_request = round.attempt.replies.GetRequestedSlots() == 0;
+  double parity_cost = spec.merge ? spec.merge->parity_cost : timings_.GetParityCost();
+  if (parity_cost == 0 || spec.request.has_cache()) parity_cost = spec.parity_cost;
+  if (is_latency_bound) parity_cost = 1;
+  const Seconds tile_time = Seconds(std::max(spec.share_time, Duration(1))) / demand.tile_count;
+  coding::ForEachSlot(GetEligibleSlots(round), [&](uint32_t slot) {
+    if (is_first_request && spec.request.is_bulk())
+      demand.backlogs[slot] = kBacklogWeight * EstimateDeviceBacklog(slot) / tile_time;
+    const bool is_parity = code.IsParityRole(code.GetRole(slot, spec.layout.shape.rotation));
+    demand.tile_costs[slot] = GetPlannedCost(round, slot) * (is_parity ? parity_cost : 1);
+  });
+  if (is_latency_bound) {
+    demand.device_cost = std::numeric_limits<double>::infinity();
+  } else if (is_first_request && spec.merge) {
+    // Its owners differ in their rows and round trips, and each pays for only its own replies.
+    demand.device_cost = kDeviceCostPerRow / tile_time;
+  } else if (is_first_request) {
+    demand.device_cost =
+        (kDeviceCostPerRow * round.row_count + kDeviceCostPerRoundTrip * devices_.GetRoundTrip()) /
+        tile_time;
+  }
 }
 
 Duration RoundDispatcher::EstimateDeviceBacklog(uint32_t slot) const {

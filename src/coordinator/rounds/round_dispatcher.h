@@ -59,8 +59,7 @@ class RoundDispatcher {
 
  private:
   TilePlan PlanRequests(const Round& round) const;
-  // Returns what one more device costs the first request of `round`, in seconds.
-  double EstimateDeviceCost(const Round& round) const;
+  void SetCosts(const Round& round, bool is_latency_bound, TileDemand& demand) const;
   // Returns how long the slot needs for the tiles that it owes to foreground rounds.
   Duration EstimateDeviceBacklog(uint32_t slot) const;
   Duration GetTimeout(const Round& round) const;

@@ -58,6 +58,7 @@ void RoundRunner::CancelAllTasks() {
 
 void RoundRunner::HandleTick() {
   meter_.UpdateTotals();
+  timings_.UpdateReportedCosts(loop_.GetTime());
   ReviewAllRounds();
 }
 
@@ -180,6 +181,7 @@ void RoundRunner::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mes
   const uint64_t round_id = message.reply().round_id();
   const TimePoint now = loop_.GetTime();
   timings_.RecordReply(slot, now);
+  timings_.RecordSpeed(slot, message.reply().plain_cost(), message.reply().parity_cost(), now);
   if (const auto active = active_rounds_.find(round_id); active != active_rounds_.end()) {
     Round& round = *active->second;
     if (!AddReply(round, slot, payload)) return;

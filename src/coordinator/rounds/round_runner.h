@@ -54,7 +54,7 @@ class RoundRunner final : private DeviceObserver {
   // Returns the age in ticks of the oldest foreground round, or 0.
   uint64_t GetOldestRoundAge() const;
   Duration GetDeviceLatency(uint32_t slot) const { return timings_.GetLatency(slot); }
-  double GetDeviceCost(uint32_t slot) const { return timings_.GetRelativeCost(slot); }
+  const DeviceTimings& GetTimings() const { return timings_; }
   const RoundCounters& GetCounters() const { return counters_; }
   const RoundTotals& GetTotals() const { return meter_.GetTotals(); }  // As of the last tick.
   uint64_t GetWrongShareCount() const { return verifier_.GetWrongShareCount(); }

@@ -31,6 +31,7 @@ struct MergePlan {
   uint32_t lane_count = 1;
   uint32_t rotation = 0;  // This owner's first rows are in this lane, modulo lane_count.
   std::array<double, coding::kMaxDeviceCount> device_costs{};
+  double parity_cost = 0;  // 0 if it is unknown.
 };
 
 // What to compute in one round. Its input rows form *groups*, each of which is decoded by itself.

@@ -6,7 +6,7 @@ namespace codedlm::coordinator {
 namespace {
 
 // A round whose results have fewer values is verified on the loop's thread.
-constexpr size_t kMinWorkerValueCount = 8192;
+constexpr size_t kMinWorkerValueCount = 2048;
 
 void ReportDamagedShares(Round& round, coding::SlotMask slots) {
   if (round.spec.damage == nullptr) return;

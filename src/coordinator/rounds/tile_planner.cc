@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 namespace codedlm::coordinator {
 namespace {
@@ -88,6 +89,24 @@ TilePlan PlanTiles(const TileDemand& demand) {
     if (count <= 0) continue;
     plan.lacks_digests |= !add_requests(tile, count, slot_count + reply_count - share_count, false);
   }
+  return plan;
+}
+
+TilePlan PlanCommonTiles(TileDemand demand, coding::SlotMask common_slots) {
+  const coding::SlotMask candidate_slots = std::exchange(demand.candidate_slots, common_slots);
+  TilePlan plan = PlanTiles(demand);
+  if (candidate_slots == common_slots) return plan;
+  coding::ForEachSlot(candidate_slots, [&](uint32_t slot) {
+    demand.requested[slot] = demand.reliable[slot] = plan.tiles[slot];
+  });
+  demand.candidate_slots = candidate_slots;
+  demand.device_cost = 0;
+  plan = PlanTiles(demand);
+  coding::ForEachSlot(candidate_slots, [&](uint32_t slot) {
+    auto& [shares, digests] = plan.tiles[slot];
+    shares |= demand.requested[slot].shares;
+    digests = (digests | demand.requested[slot].digests) & ~shares;
+  });
   return plan;
 }
 

@@ -45,4 +45,8 @@ struct TilePlan {
 // loaded devices.
 TilePlan PlanTiles(const TileDemand& demand);
 
+// As PlanTiles for a first request, but keeps what it can of the plan for all of `common_slots`,
+// which include the candidates. Owners that avoid different devices still agree on most tiles.
+TilePlan PlanCommonTiles(TileDemand demand, coding::SlotMask common_slots);
+
 }  // namespace codedlm::coordinator

@@ -15,7 +15,7 @@ constexpr uint32_t kTileStep = 64;
 constexpr double kDeviceBytesPerNanosecond = 10;
 constexpr double kDeviceProductsPerNanosecond = 200;
 // A parity share is also 3 bits per value longer on the link.
-constexpr double kMinParityCost = 1.5;
+constexpr double kMinParityCost = 1.25;
 
 }  // namespace
 
