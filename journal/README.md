@@ -39,6 +39,7 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 - [round-review](round-review.md): what a review of deferred digests found, and the memory of open rounds
 - [main-job-runs](main-job-runs.md): every timing of version 0.3.0 against 0.2.0, and the targets that it misses
 - [device-backlogs](device-backlogs.md): tiles of prompts go to the least busy devices, and what did not pay for answers
+- [merged-lanes](merged-lanes.md): rounds that the devices multiply once for all owners, the wavefront, and prompt rows in the answers' passes
 - [one-scheduler](one-scheduler.md): one planner for prompts and answers, and a bound on the token gap
 - [prompt-priority](prompt-priority.md): whether prompts or answers go first in a burst
 - [slow-networks](slow-networks.md): lanes, a spare share and failover when the round trip is long
