@@ -5,7 +5,9 @@
 namespace codedlm::device {
 namespace {
 
-// A reply has an eighth of its round's values, within these limits.
+// A reply has an eighth of its round's values, within these limits. A lone row leaves its owner
+// time for more replies, and its last one then ends sooner.
+constexpr size_t kMinReplyValueCountPerRow = 700;
 constexpr size_t kMinReplyValueCount = 1500;
 constexpr size_t kMaxReplyValueCount = 6000;
 // About what a core reads between two rounds of one answer.
@@ -46,8 +48,11 @@ DeviceRound::DeviceRound(ShareService& service, const proto::RoundRequest& reque
       tiles_(tiles),
       groups_(std::move(groups)),
       unsent_tiles_(groups_.size(), tiles.GetTiles()),
-      min_reply_value_count_(std::clamp<size_t>(CountValues(tiles.shares) / 8, kMinReplyValueCount,
-                                                kMaxReplyValueCount)) {}
+      min_reply_value_count_(std::clamp<size_t>(
+          CountValues(tiles.shares) / 8,
+          std::min(kMinReplyValueCount,
+                   kMinReplyValueCountPerRow * std::max(request.weights().row_count(), 1U)),
+          kMaxReplyValueCount)) {}
 
 DeviceRound::State DeviceRound::GetState() const {
   if (weights_ ? !weights_->HasAllInput() : cache_input_ == nullptr) return State::kReceivingInput;

@@ -35,7 +35,7 @@ RoundServer::RoundServer(EventLoop& loop, Transport& transport, uint32_t slot,
 
 void RoundServer::HandleRequest(uint32_t coordinator_id, const proto::RoundRequest& request,
                                 const SharedBytes& payload, ShareService* service) {
-  entries_.remove_if([&](const Entry& entry) {
+  const size_t dropped_count = entries_.remove_if([&](const Entry& entry) {
     const proto::RoundRequest& other = entry.round.GetRequest();
     return entry.coordinator_id == coordinator_id && other.lane() == request.lane() &&
            other.round_id() < request.first_open_round_id();
@@ -44,7 +44,11 @@ void RoundServer::HandleRequest(uint32_t coordinator_id, const proto::RoundReque
     RecordPosition(coordinator_id, request, service->GetSpec());
     ScheduleStep();
   }
-  if (GetRequestedTiles(request, slot_).GetTiles() == 0) return;
+  if (GetRequestedTiles(request, slot_).GetTiles() == 0) {
+    // A device that was late gets no tiles until it replies, and may now have nothing to reply to.
+    if (dropped_count > 0) SendReply(coordinator_id, /*round_id=*/0);
+    return;
+  }
   const auto entry = FindOrAddRound(coordinator_id, request, service);
   if (entry == entries_.end()) {
     if (request.first_input_part() == 0) SendReply(coordinator_id, request.round_id());

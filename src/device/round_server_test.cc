@@ -193,6 +193,27 @@ TEST_F(RoundServerTest, DropsSupersededRoundsOfTheSameLaneAndCoordinatorAfterAPa
   EXPECT_EQ(GetRecord(1).replies.size(), 1);
 }
 
+TEST_F(RoundServerTest, SendsAKeepAliveIfARequestWithoutTilesSupersedesItsRound) {
+  proto::RoundRequest request = MakeRequest(1, {});
+  request.set_first_open_round_id(2);
+  EXPECT_THAT(ListReplies([&] {
+                SendRequest(MakeRequest(1));
+                for (int count = 0; count < 3; ++count) SendRequest(request);
+              }),
+              ElementsAre(0));
+}
+
+TEST_F(RoundServerTest, OtherRoundsOvertakeStreamedOnes) {
+  proto::RoundRequest request = MakeRequest(1);
+  request.mutable_weights()->set_is_streamed(true);
+  EXPECT_THAT(ListReplies([&] {
+                SendRequest(request);
+                SendRequest(request);
+                SendRequest(MakeRequest(1));
+              }),
+              ElementsAre(3, 1, 2));
+}
+
 TEST_F(RoundServerTest, StreamsOneTileInEachPieceLowestTilesFirst) {
   proto::RoundRequest request = MakeRequest(2, {.shares = 0b1101});
   request.mutable_weights()->set_is_streamed(true);

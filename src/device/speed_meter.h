@@ -8,7 +8,8 @@
 
 namespace codedlm::device {
 
-// A moving average of the time that this device needs for one kind of shard, as RoundReply reports it.
+// A moving average of the time that this device needs for one kind of shard, as RoundReply reports
+// it.
 class SpeedMeter {
  public:
   void RecordStep(const coding::ShareMultiplier::Step& step, Duration time) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 namespace codedlm::coordinator {
 namespace {
 
@@ -47,6 +49,27 @@ TEST(DeviceTimingsTest, SlowDeviceHasAHighCostButNotOneThatStalledOnce) {
   }
   EXPECT_GT(timings.GetRelativeCost(0), 2);
   EXPECT_LT(timings.GetRelativeCost(1), 1.1);
+}
+
+TEST(DeviceTimingsTest, ReportedSpeedsSetTheCostsUntilArrivalsContradictThem) {
+  DeviceTimings timings(5);
+  const TimePoint time(1s);
+  for (uint32_t slot = 0; slot < 3; ++slot) timings.RecordSpeed(slot, 2, 3, time);
+  timings.RecordSpeed(3, 4, 6, time);
+  timings.RecordSpeed(4, 1e-30, 1e-30, time);
+  timings.RecordSpeed(0, NAN, -1, time);
+  timings.UpdateReportedCosts(time);
+  EXPECT_EQ(timings.GetParityCost(), 1.5);
+  EXPECT_EQ(timings.GetRelativeCost(3), 2);
+  EXPECT_EQ(timings.GetRelativeCost(4), 0.5);
+  for (int round = 0; round < 100; ++round) {
+    timings.RecordCompletion(0, 12ms, 10ms, timings.GetRelativeCost(0));
+    timings.RecordCompletion(4, 20ms, 10ms, timings.GetRelativeCost(4));
+  }
+  EXPECT_EQ(timings.GetRelativeCost(0), 1);
+  EXPECT_GT(timings.GetRelativeCost(4), 1.5);
+  timings.UpdateReportedCosts(time + 2s);
+  EXPECT_EQ(timings.GetRelativeCost(3), 1);
 }
 
 }  // namespace

@@ -114,5 +114,22 @@ TEST(TilePlannerTest, ReplacesExactlyTheTilesOfAnyLostDevice) {
   }
 }
 
+TEST(CommonTilePlanTest, OwnerThatAvoidsADeviceKeepsTheOthersTilesAndCoversItsOwn) {
+  TileDemand demand{.tile_count = 16, .required = {8, 10}, .candidate_slots = 0x3fff};
+  demand.tile_costs.fill(1);
+  const TilePlan common = PlanTiles(demand);
+  demand.candidate_slots &= ~coding::MakeSlotMask(5);
+  const TilePlan own = PlanCommonTiles(demand, 0x3fff);
+  EXPECT_EQ(own.tiles[5].GetTiles(), 0);
+  coding::ForEachSlot(demand.candidate_slots, [&](uint32_t slot) {
+    EXPECT_EQ(common.tiles[slot].shares & ~own.tiles[slot].shares, 0);
+    EXPECT_EQ(own.tiles[slot].shares & own.tiles[slot].digests, 0);
+  });
+  for (uint32_t tile = 0; tile < demand.tile_count; ++tile) {
+    EXPECT_EQ(CountTileReplies(own.tiles, ~0U, tile).share_count, 8);
+    EXPECT_EQ(CountTileReplies(own.tiles, ~0U, tile).reply_count, 10);
+  }
+}
+
 }  // namespace
 }  // namespace codedlm::coordinator

@@ -12,8 +12,8 @@ namespace {
 // The decoder and the kernels work on whole multiples of this many rows.
 constexpr uint32_t kTileStep = 64;
 // A typical device's memory rate and multiplication rate, per nanosecond.
-constexpr double kDeviceBytesPerNanosecond = 10;
-constexpr double kDeviceProductsPerNanosecond = 200;
+constexpr double kDeviceBytesPerNanosecond = 6;
+constexpr double kDeviceProductsPerNanosecond = 100;
 // A parity share is also 3 bits per value longer on the link.
 constexpr double kMinParityCost = 1.25;
 
