@@ -201,7 +201,8 @@ TEST_F(EngineRoundsTest, PromptAndAnswerAdvanceAtTheSameTime) {
   StartJob(0, "prompt", MakePrompt(3, 400), 1);
   WaitForTokens("prompt", 1);
   // In virtual time a pass is short whatever its rows, so the prompt gets all that are free.
-  EXPECT_NEAR(answers_["answer"].size(), 3 + 400 / (tuning_.max_pass_row_count - 1), 2);
+  const size_t full_pass_count = 400 / (tuning_.max_pass_row_count - 1);
+  EXPECT_NEAR(answers_["answer"].size(), 3 + full_pass_count, 2);
   ExpectReferenceAnswers();
 }
 

@@ -64,8 +64,13 @@ void RoundVerifier::StartVerification(const std::shared_ptr<Round>& round, size_
                                       uint32_t end_tile, bool collects) {
   RoundGroup& group = round->groups[group_index];
   group.is_verifying = true;
-  const auto verification = std::make_shared<Verification>(
-      round, group_index, collector_epoch_, devices_.GetExcludedSlots(), end_tile, collects);
+  const auto verification =
+      std::make_shared<Verification>(Verification{.round = round,
+                                                  .group_index = group_index,
+                                                  .epoch = collector_epoch_,
+                                                  .excluded_slots = devices_.GetExcludedSlots(),
+                                                  .end_tile = end_tile,
+                                                  .collects = collects});
   const std::vector<coding::SharePiece>& pieces = round->attempt.replies.GetPieces(group_index);
   const coding::TileMask preview_tiles = (coding::MakeSlotMask(end_tile) - 1) &
                                          -coding::MakeSlotMask(group.result.previewed_tile_count);
