@@ -15,7 +15,7 @@ constexpr uint32_t kTileStep = 64;
 constexpr double kDeviceBytesPerNanosecond = 6;
 constexpr double kDeviceProductsPerNanosecond = 100;
 // A parity share is also 3 bits per value longer on the link.
-constexpr double kMinParityCost = 1.25;
+constexpr double kMinEstimatedParityCost = 1.25;
 
 }  // namespace
 
@@ -79,8 +79,8 @@ RoundSpec WeightRoundFactory::MakeSpec(const proto::RoundRequest& request, uint3
   const double plain_time = estimate_nanoseconds(plain_bits);
   spec.share_time =
       Duration(std::lround(plain_time * spec.layout.shape.segment_length * shape.column_count));
-  spec.parity_cost =
-      std::max(kMinParityCost, estimate_nanoseconds(plain_bits <= 5 ? 8 : 12) / plain_time);
+  spec.parity_cost = std::max(kMinEstimatedParityCost,
+                              estimate_nanoseconds(plain_bits <= 5 ? 8 : 12) / plain_time);
   spec.make_check = [this, matrix_index](ByteView input) {
     return keys_.MakeCheck(matrix_index, ViewElements<int8_t>(input));
   };
