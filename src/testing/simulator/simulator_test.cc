@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <numeric>
 #include <set>
 #include <thread>
@@ -139,8 +140,10 @@ TEST_F(SimulatorTest, DamagedCodeChangesNoTokenAndExcludesNoDevice) {
 }
 
 TEST_F(SimulatorTest, StationOutlastsAttritionWithoutAnOperator) {
+  // Few of these scenarios have a probation, so the sanitizer builds need more seeds than usual.
+  constexpr uint64_t kSeedCount = std::max<uint64_t>(kSeedsPerProfile / 2, 30);
   std::vector<uint64_t> seeds;
-  for (uint64_t seed = kFirstAttritionSeed; seeds.size() < kSeedsPerProfile / 2; ++seed) {
+  for (uint64_t seed = kFirstAttritionSeed; seeds.size() < kSeedCount; ++seed) {
     if (GenerateScenario(seed).profile == Profile::kAttrition) seeds.push_back(seed);
   }
   RunSeeds(seeds, {"re-encodings", "probations", "device takeovers"});
