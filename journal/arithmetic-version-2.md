@@ -41,10 +41,10 @@ The 1.7B model of version 1 got 425, so I compared further imports. The second h
 
 | 1.7B, 5 bits | Right ones of 480 | Mean |
 |---|---|---|
-| Version 1 | 425, 421, 409 | 418 |
-| Version 2 with the narrow cache | 410, 405, 402 | 406 |
+| Version 1 | 425, 421, 409, 405, 418 | 416 |
+| Version 2 with the narrow cache | 410, 405, 402, 377, 420 | 403 |
 
-These few imports do not settle whether version 2 retrieves less. With 8-bit weights, version 2 with the narrow cache got 433.
+The means differ by 13, with a standard error of 8, so these imports do not settle whether version 2 retrieves less. With 8-bit weights, version 2 with the narrow cache got 433.
 
 My first retrieval test only asked the question. SmolLM2-360M-Instruct then got 21 of 96 right with 8 bits and 19 with the narrow cache, which left little to lose, and 1.7B got 76 and 73.
 The answer now begins with the statement, up to its value.
