@@ -164,18 +164,40 @@ class StationUpdate {
         {"all_at_once", options_.is_all_at_once}, {"timeout_seconds", options_.timeout_seconds}};
     const Result<Json> reply =
         reply_->client.SendCommand({"POST", "/v1/spec", {}, FormatJson(body)});
+    const StatusCode code = reply.GetStatus().GetCode();
+    if ((code == StatusCode::kUnavailable || code == StatusCode::kPermissionDenied) &&
+        AdoptWrittenRecord())
+      return {};
     // The operator token has expired with the revision that it signs.
-    if (reply.GetStatus().GetCode() == StatusCode::kPermissionDenied) {
+    if (code == StatusCode::kPermissionDenied) {
       return MakeError(StatusCode::kConflict,
                        "the spec has changed during this command; run the command again");
     }
-    CODEDLM_RETURN_IF_ERROR(
-        reply.GetStatus().AddContext(reply.GetStatus().GetCode() == StatusCode::kUnavailable
-                                         ? "the update may have started; run the command again"
+    CODEDLM_RETURN_IF_ERROR(reply.GetStatus().AddContext(
+        code == StatusCode::kUnavailable ? "the update may have started; run the command again"
                                          : "no board was changed"));
     CODEDLM_ASSIGN_OR_RETURN(record_,
                              station::ParseSpecRecord(FormatJson(GetMember(*reply, "spec"))));
     return {};
+  }
+
+  // The rollout starts at the commit, and can restart the coordinators before one of them replies.
+  // Sets `record_` and returns true if the first coordinators that answer again have the write.
+  bool AdoptWrittenRecord() {
+    const Result<SpecRecord> written = station::MakeNextSpec(record_, content_);
+    if (!written.IsOk()) return false;
+    std::vector<SpecReply> replies;
+    const Status status = WaitForCompletion(kRolloutTimeoutMargin, [&]() -> Result<std::string> {
+      CODEDLM_ASSIGN_OR_RETURN(replies, FetchSpecReplies(directory_, {previous_spec_, spec_}));
+      return std::string(replies.empty() ? "waiting for a coordinator" : "");
+    });
+    if (!status.IsOk()) return false;
+    const auto reply = std::ranges::find_if(replies, [&](const SpecReply& candidate) {
+      return candidate.record.DescendsFrom(written->revision);
+    });
+    if (reply == replies.end()) return false;
+    record_ = reply->record.revision == written->revision ? reply->record : *written;
+    return true;
   }
 
   // The coordinators write the record of their new files once they have the store.

@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from board_network import BACKUP, COORDINATOR_HOSTS, STATION, UPDATE, requires_root
@@ -134,6 +135,26 @@ def test_rollback_beside_a_broken_coordinator_resumes_the_station(network):
     network.add_option("coordinator", "notice = 'Frost'")
     with pytest.raises(LoadToolError, match=r"was rolled back.*coordinator exited"):
         network.run_on_station(*ALL_AT_ONCE, "--timeout-seconds", 3600)
+    network.check_answer()
+
+
+def test_update_continues_if_its_rollout_stops_the_coordinator_before_the_reply(network):
+    coordinators = network.set_up_minimal_station(3)
+    coordinators[2].switch_off()
+    # Without the third voter, the reply to a write waits for this witness.
+    device = network.boards[-1]
+    device.switch_off()
+    network.add_option("coordinator", "notice = 'Frost'")
+    with ThreadPoolExecutor() as pool:
+        update = pool.submit(network.run_on_station, *ALL_AT_ONCE)
+        wait_until(
+            lambda: update.done() or "Frost" in coordinators[0].read_config("coordinator"),
+            "coordinator 0 has the change",
+        )
+        device.switch_on()
+        coordinators[2].switch_on()
+        assert "has generation 2" in update.result()
+    network.wait_for_states()
     network.check_answer()
 
 
