@@ -188,6 +188,12 @@ uint32_t ChooseDataShardCount(const RemediationView& view) {
       view, [&](const NodeTimers& timers) { return timers.absent_time < timeout; }, timeout);
   // Without a code that fits, the devices keep their shards for the return of the others.
   if (upper_count == 0) return count;
+  if (upper_count < count) {
+    // Boards that fail together time out a little apart, and must cause only one re-encoding.
+    const uint32_t final_count = FindBestCount(
+        view, [&](const NodeTimers& timers) { return 2 * timers.absent_time < timeout; }, timeout);
+    return final_count > 0 ? std::min(final_count, upper_count) : upper_count;
+  }
   const uint32_t lower_count =
       FindBestCount(view,
                     [&](const NodeTimers& timers) {

@@ -81,6 +81,15 @@ TEST_F(RemediationPlannerTest, WaitsForTheTimeoutAndReturnsAfterSixOfThem) {
   EXPECT_EQ(GetChanges().size(), 2);
 }
 
+TEST_F(RemediationPlannerTest, BoardsThatFailSecondsApartCauseOneReencoding) {
+  for (uint32_t dead_count = 1; dead_count <= 3; ++dead_count) {
+    SetStates(0, dead_count, DeviceState::kUnavailable);
+    Observe(2s);
+  }
+  EXPECT_EQ(Observe(10min), 4);
+  EXPECT_EQ(GetChanges().size(), 1);
+}
+
 TEST_F(RemediationPlannerTest, RebootsAndFlappingBoardsChangeNothing) {
   SetStates(10, 11, DeviceState::kUnavailable);
   for (uint32_t index = 0; index < 30; ++index) {
