@@ -206,6 +206,26 @@ TEST_F(EngineRoundsTest, PromptAndAnswerAdvanceAtTheSameTime) {
   ExpectReferenceAnswers();
 }
 
+// The prompt is shorter than a block, so it needs no cache round.
+TEST_F(EngineRoundsTest, AnswerWhoseCacheRoundsStallBlocksNoPrompt) {
+  resident_block_count_ = 0;
+  StartStation();
+  StartJob(0, "answer", MakePrompt(1, 200), 40);
+  WaitForTokens("answer", 10);
+  engines_[0]->filter.should_drop = [](uint32_t /*slot*/, const Frame& frame) {
+    proto::CoordinatorMessage message;
+    return message.ParseFromString(frame.header) && message.round().has_cache();
+  };
+  scheduler_.RunFor(milliseconds(500));
+  const TimePoint start_time = scheduler_.GetTime();
+  StartJob(0, "prompt", MakePrompt(2, 20), 1);
+  WaitForTokens("prompt", 1);
+  EXPECT_LT((scheduler_.GetTime() - start_time) / milliseconds(1), 4000);
+  EXPECT_LT(answers_["answer"].size(), 40);
+  engines_[0]->filter.should_drop = nullptr;
+  ExpectReferenceAnswers();
+}
+
 TEST_F(EngineRoundsTest, AnswerGetsATokenInEveryPassOfABurstsPrompts) {
   tuning_.spreads_prompts = false;
   tuning_.max_pass_row_count = 64;

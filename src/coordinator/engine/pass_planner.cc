@@ -69,7 +69,9 @@ PassPlan PlanPasses(const EngineSnapshot& snapshot) {
   plan.prompt_row_count =
       snapshot.is_computing_slice ? std::min(row_count, snapshot.min_lane_row_count) : row_count;
   if (answer_count < kBusyAnswerCount) plan.offered_row_count = row_count;
-  if (!plan.prompts.empty() && answer_count > 0)
+  // An answer that is not runnable may be waiting for a prompt's block, or for its own cache.
+  const bool has_answer_pass = !plan.answers.empty() || !snapshot.answer_pass_progress.empty();
+  if (!plan.prompts.empty() && has_answer_pass)
     plan.riding_row_count = CountRidingRows(snapshot, sessions[plan.prompts.front()], answer_count);
 
   const auto count_answers = [&](const auto& is_counted) {

@@ -69,6 +69,14 @@ TEST_F(PassPlannerTest, PromptGetsSomeRowsBesideAnyNumberOfAnswers) {
   EXPECT_EQ(GetPlan().riding_row_count, 2);
 }
 
+TEST_F(PassPlannerTest, PromptRidesOnlyIfAnAnswerPassRunsOrCanStart) {
+  AddPrompt(300);
+  AddAnswer().is_runnable = false;
+  EXPECT_EQ(GetPlan().riding_row_count, 0);
+  snapshot_.answer_pass_progress = {0.1};
+  EXPECT_GT(GetPlan().riding_row_count, 0);
+}
+
 TEST_F(PassPlannerTest, SeparatePromptPassBesideAnswersFitsOneLane) {
   AddAnswer();
   AddPrompt(300);
