@@ -193,6 +193,12 @@ class EngineFixture : public ::testing::Test {
     return config;
   }
 
+  // CODEDLM_TEST_SCHEDULER_SEED runs a test with other delays and another order of events.
+  static uint64_t GetSchedulerSeed() {
+    const char* seed = std::getenv("CODEDLM_TEST_SCHEDULER_SEED");
+    return seed == nullptr ? 1 : std::stoull(seed);
+  }
+
   EngineOptions MakeOptions(uint32_t id) {
     const coding::StationSecret secret = secret_;
     MemoryPlan plan =
@@ -245,7 +251,7 @@ class EngineFixture : public ::testing::Test {
   ThreadPool pool_{1};
   ThreadPool worker_pool_;  // Runs the engines' tasks.
   model::Model model_ = generated_model_.GetModel();
-  testing::Scheduler scheduler_{1};
+  testing::Scheduler scheduler_{GetSchedulerSeed()};
   // Slow enough that a test's answers span many ticks.
   testing::SimulatedNetwork network_{
       scheduler_, {.delay = {std::chrono::milliseconds(1), std::chrono::milliseconds(2)}}};

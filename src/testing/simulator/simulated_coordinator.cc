@@ -10,6 +10,7 @@
 #include "testing/device_fixtures/simulated_device.h"
 #include "testing/fakes/simulated_task_runner.h"
 #include "testing/simulator/head_round_tap.h"
+#include "testing/simulator/round_event_tap.h"
 #include "testing/simulator/simulated_self_check.h"
 
 namespace codedlm::testing {
@@ -64,8 +65,10 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
           cache_transport(process.CreateTransport(loop, "cache", "cache")),
           cache_tap(*cache_transport, process.self_check_, process.environment_.checker),
           auditor(setup.options.code),
-          tap(*device_transport, setup.options.code, setup.options.model.GetConfig(),
-              setup.head_shards, auditor),
+          event_tap(*device_transport, setup.options.model.GetConfig(),
+                    process.environment_.round_event_counts),
+          tap(event_tap, setup.options.code, setup.options.model.GetConfig(), setup.head_shards,
+              auditor),
           tasks(process.environment_.scheduler, loop, pool,
                 {{}, process.environment_.max_task_delay}),
           engine(MakeOptions(process, requests_staging), loop, tap, cache_tap, tasks) {
@@ -92,6 +95,7 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
     std::unique_ptr<Transport> cache_transport;
     CacheDataTap cache_tap;
     QuorumAuditor auditor;
+    RoundEventTap event_tap;
     HeadRoundTap tap;
     ThreadPool pool{1};
     SimulatedTaskRunner tasks;

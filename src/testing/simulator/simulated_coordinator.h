@@ -26,6 +26,7 @@ struct CoordinatorEnvironment {
   SimulatedNetwork& network;
   SimulatedStore& store;
   PromiseChecker& checker;
+  std::map<std::string_view, uint64_t>& round_event_counts;  // See RoundEventTap.
   std::function<const EngineSetup&(uint32_t data_shard_count)> get_engine_setup;
   coordinator::RemediationController::Options remediation;  // Except the engine's k.
   bool can_reencode = false;  // Otherwise an engine sends its hello without waiting for the store.

@@ -96,6 +96,7 @@ CoordinatorEnvironment SimulatedStation::MakeEnvironment() {
           .network = network_,
           .store = store_,
           .checker = checker_,
+          .round_event_counts = round_event_counts_,
           .get_engine_setup = std::bind_front(&SimulatedStation::GetEngineSetup, this),
           .remediation = {.code = scenario_.code,
                           .board_failure_timeout =

@@ -25,6 +25,9 @@ class SimulatedStation {
   // Whether every engine reports every device as ready.
   bool AreAllDevicesReady() const;
   bool AreAllEnginesIdle() const;
+  const std::map<std::string_view, uint64_t>& GetRoundEventCounts() const {
+    return round_event_counts_;
+  }
   uint64_t GetEvidenceCount() const { return evidence_count_; }
 
   // Starts `fault` now, and ends it after its duration. Never call it from a task of its target.
@@ -63,6 +66,7 @@ class SimulatedStation {
   std::map<uint32_t, EngineSetup> engine_setups_;  // By k.
   SimulatedNetwork network_;
   SimulatedStore store_;
+  std::map<std::string_view, uint64_t> round_event_counts_;
   const CoordinatorEnvironment environment_;
   std::deque<SimulatedCoordinator> coordinators_;
   std::deque<SimulatedDevice> devices_;

@@ -325,6 +325,12 @@ class Simulation {
       counts["paused requests"] += client.HasSeenPause() ? 1 : 0;
       counts["checked tokens"] += checker_.GetExposedTokenCount(client.GetRequestIndex());
     }
+    counts.insert(station_.GetRoundEventCounts().begin(), station_.GetRoundEventCounts().end());
+    // Without a liar, only a row that overflows the step of its first block restarts an input.
+    const bool has_liar = std::ranges::any_of(scenario_.faults, [](const Fault& fault) {
+      return fault.kind == FaultKind::kLie || fault.kind == FaultKind::kGlitch;
+    });
+    counts["restarted inputs without a liar"] = has_liar ? 0 : counts["restarted inputs"];
     counts["demotions"] = checker_.GetDemotionCount();
     counts["resumed answers"] = checker_.GetResumedJobCount();
     counts["tokens cached for other users"] = checker_.GetSharedTokenCount();

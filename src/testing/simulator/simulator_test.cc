@@ -46,7 +46,9 @@ class SimulatorTest : public ::testing::Test {
 };
 
 TEST_F(SimulatorTest, DeviceFaultsNeverStallAnswers) {
-  RunProfile(Profile::kDeviceFaults, {"cache rounds", "repaired block shares", "evidence files"});
+  RunProfile(Profile::kDeviceFaults,
+             {"cache rounds", "repaired block shares", "evidence files", "merged rounds",
+              "held replies", "partial inputs", "restarted inputs", "rounds with riding prompts"});
 }
 
 TEST_F(SimulatorTest, RequestsCompleteWithinBudget) {
