@@ -123,6 +123,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [simulator](simulator.md): the deterministic simulator
 - [test-suite](test-suite.md): fitting 2 cores, and fault tests without timing
 - [promise-check](promise-check.md): the independent check of the promises
+- [merged-lanes-check](merged-lanes-check.md): An independent check of merged lanes, the narrow cache and the TLS records
 - [independent-tests](independent-tests.md): what the testers before version 0.4.0 tried, and what nobody has run
 - [comparable-runs](comparable-runs.md): stalls per second, rooflines, and long sessions on few layers
 - [real-boards](real-boards.md): frequency, memory, ports, and the cost of each step on ARM
