@@ -95,6 +95,16 @@ uint32_t FindBestCount(const RemediationView& view, Predicate is_counted, Durati
   return best_count;
 }
 
+// A spare comes after half the timeout, so that it prevents a re-encoding.
+Duration GetTakeoverTimeout(const RemediationView& view) { return view.board_failure_timeout / 2; }
+
+// Whether no code has a quorum without the failed devices, even with `spare_count` further ones.
+bool IsOutage(const RemediationView& view, size_t spare_count) {
+  const int32_t max_count = CountPresentDevices(view, GetTakeoverTimeout(view)).GetMaxCount();
+  return std::cmp_less(max_count + static_cast<int64_t>(spare_count),
+                       view.limits.min_data_shard_count);
+}
+
 void AdvanceNodeTimers(Duration elapsed, uint32_t generation, bool is_present, NodeTimers& timers) {
   // A new board gets the whole timeout.
   const bool is_new = std::exchange(timers.generation, generation) != generation;
@@ -115,6 +125,8 @@ void AdvanceTimers(Duration elapsed, RemediationView& view) {
                       status.coordinators[id].state != CoordinatorState::kUnavailable,
                       view.coordinators[id]);
   }
+  const bool is_outage = IsOutage(view, /*spare_count=*/0);
+  bool is_outage_ending = false;
   // Devices report only to a coordinator that has loaded a model.
   for (uint32_t slot = 0; status.shard_count > 0 && slot < view.devices.size(); ++slot) {
     const DeviceReport& report = status.devices[slot];
@@ -122,21 +134,25 @@ void AdvanceTimers(Duration elapsed, RemediationView& view) {
     NodeTimers& timers = view.devices[slot];
     const bool is_present = IsConvicted(record) ? report.round_trip.has_value()
                                                 : report.state != DeviceState::kUnavailable;
+    is_outage_ending |= is_outage && is_present && timers.absent_time >= GetTakeoverTimeout(view);
     AdvanceNodeTimers(elapsed, record.generation, is_present, timers);
     timers.memory_bytes = report.board.memory_bytes.value_or(timers.memory_bytes);
     timers.convicted_time = IsConvicted(record) ? timers.convicted_time + elapsed : Duration();
   }
+  // Devices do not all start at once when their power or their switch returns.
+  if (!is_outage_ending) return;
+  for (NodeTimers& timers : view.devices) timers.absent_time = {};
 }
 
-// A spare comes after half the timeout, so that it prevents a re-encoding.
 std::vector<NodeKey> ListFailedNodes(const RemediationView& view) {
   const auto has_failed = [&](const NodeTimers& timers) {
-    return 2 * timers.absent_time >= view.board_failure_timeout;
+    return timers.absent_time >= GetTakeoverTimeout(view);
   };
   std::vector<NodeKey> nodes;
   for (uint32_t id = 0; id < view.coordinators.size(); ++id) {
     if (has_failed(view.coordinators[id])) nodes.push_back({true, id});
   }
+  if (IsOutage(view, view.status.spares.size())) return nodes;
   std::vector<NodeKey> excluded_nodes;
   for (uint32_t slot = 0; slot < view.devices.size(); ++slot) {
     const DeviceReport& report = view.status.devices[slot];

@@ -114,6 +114,38 @@ TEST_F(RemediationPlannerTest, KeepsTheShardsIfNoCodeFitsTheSurvivors) {
   EXPECT_EQ(Observe(1h), 6);
 }
 
+TEST_F(RemediationPlannerTest, DevicesThatReturnOneByOneAfterAnOutageKeepTheirCodeAndSlots) {
+  view_.status.spares = {std::make_shared<SpareRecord>()};
+  SetStates(0, 11, DeviceState::kUnavailable);
+  Observe(1h);
+  for (uint32_t count = 1; count <= 11; ++count) {
+    EXPECT_THAT(ListFailedNodes(view_), IsEmpty()) << "before the return of " << count;
+    SetStates(0, count, DeviceState::kReady);
+    EXPECT_EQ(Observe(20s), 6) << count << " devices have returned";
+  }
+}
+
+TEST_F(RemediationPlannerTest, DevicesThatDoNotReturnAfterAnOutageFailBesideAFlappingOne) {
+  SetStates(0, 11, DeviceState::kUnavailable);
+  Observe(1h);
+  for (uint32_t index = 0; index < 5; ++index) {
+    SetStates(0, 5, DeviceState::kReady);
+    EXPECT_EQ(Observe(1min), 6);
+    SetStates(0, 1, DeviceState::kUnavailable);
+    Observe(1min);
+  }
+  EXPECT_EQ(Observe(1s), 3);
+}
+
+TEST_F(RemediationPlannerTest, SparesTakeOverIfTheyRestoreAQuorum) {
+  SetStates(0, 8, DeviceState::kUnavailable);
+  Observe(5min);
+  view_.status.spares = {std::make_shared<SpareRecord>()};
+  EXPECT_THAT(ListFailedNodes(view_), IsEmpty());
+  view_.status.spares.push_back(std::make_shared<SpareRecord>());
+  EXPECT_EQ(ListFailedNodes(view_).size(), 8);
+}
+
 TEST_F(RemediationPlannerTest, CountsADeviceOnlyForACodeThatItsMemoryHolds) {
   view_.limits.min_device_bytes = {{5, 3000}, {4, 4000}, {3, 5000}};
   for (DeviceReport& report : view_.status.devices) report.board.memory_bytes = 3500;
