@@ -1,5 +1,6 @@
 """A station without a technician re-encodes itself, and uses excluded devices on probation."""
 
+from api_support import compute_reference_tokens, make_request, post_completion
 from health_support import exclude_liar, run_client
 from load_tool.processes import wait_until
 from station_checks import run_checked_traffic
@@ -49,6 +50,29 @@ def test_station_reencodes_through_a_power_cut_and_returns_to_its_code(launch_st
     assert traffic.history.excluded_devices == []
     logs = [path.read_text() for path in station.directory.rglob("device-*.log")]
     assert sum("staging the shards for k = 4" in log for log in logs) == 7
+
+
+def test_lower_k_acknowledges_only_requests_that_its_cache_holds(launch_station, tiny_model):
+    # At k = 1, one request may have 639 tokens.
+    station = launch_station(
+        *("--coordinators", 1, "--devices", 2, "-k", 2, "-f", 0),
+        *("--coordinator-option", "board_failure_timeout_seconds=2"),
+        *("--coordinator-option", "device_memory_bytes=201000000"),
+    )
+    [replica] = station.replicas
+    fixed_request = make_request(prompt=[5] * 628, max_tokens=20)
+    station.kill_nodes(station.devices[:1])
+    wait_for_code(station, 1)
+    reply = post_completion(replica, fixed_request)
+    assert (reply.status, reply.body["error"]["code"]) == (400, "context_length_exceeded")
+    reply = post_completion(replica, fixed_request | {"max_tokens": -1})
+    assert reply.status == 200, reply.body
+    expected = compute_reference_tokens(tiny_model, fixed_request)
+    assert reply.body["choices"][0]["token_ids"] == expected[:11]
+
+    station.start_node(station.devices[0])
+    wait_for_code(station, 2)
+    assert post_completion(replica, fixed_request).body["choices"][0]["token_ids"] == expected
 
 
 def test_glitched_devices_serve_on_probation_until_a_second_wrong_share(launch_station):
