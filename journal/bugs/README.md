@@ -395,6 +395,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [continue-breaks-character](continue-breaks-character.md): Continue corrupted a character that the token limit had cut
 - [continue-splits-number](continue-splits-number.md): A continued message lost its last space in the prompt, so the client showed a split number
 - [cut-row-shifts-table-columns](cut-row-shifts-table-columns.md): A short table row was shifted if only some rows had a leading pipe
+- [dark-peer-with-other-model-listed](dark-peer-with-other-model-listed.md): A peer with another model was listed for clients while it was unreachable
 - [empty-option-takes-question-word](empty-option-takes-question-word.md): `ask --system=` took the question's first word as its value
 - [environment-overrides-directory](environment-overrides-directory.md): A variable sent a command to another station than its `--directory`
 - [http10-stream-ends-cleanly](http10-stream-ends-cleanly.md): A broken stream looked complete over HTTP/1.0
@@ -407,6 +408,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [proxy-memory-without-key](proxy-memory-without-key.md): Requests without a valid key made the proxy allocate gigabytes
 - [proxy-retries-without-end](proxy-retries-without-end.md): The proxy and `ask` never gave up after a power strip failed
 - [proxy-retry-time-includes-service](proxy-retry-time-includes-service.md): The proxy counted a call's time in service as retry time
+- [proxy-stays-at-peer](proxy-stays-at-peer.md): The proxy kept sending questions to a peer after its own station had returned
 - [proxy-stuck-on-expired-certificate](proxy-stuck-on-expired-certificate.md): One expired certificate stopped the proxy and the commands
 - [proxy-thread-exception-ends-process](proxy-thread-exception-ends-process.md): The proxy exited when a call could not get a thread or memory
 - [proxy-trace-crash](proxy-trace-crash.md): One TRACE request ended the proxy
@@ -414,6 +416,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [proxy-waits-on-dead-connection](proxy-waits-on-dead-connection.md): The proxy waited for ever on a connection that had died silently
 - [replay-rounds-seed](replay-rounds-seed.md): The manual's replay command gave other tokens for a large seed
 - [retry-timeout-ignored](retry-timeout-ignored.md): The proxy and `ask` retried for ever when each 503 was slow
+- [revoked-key-freezes-peer-list](revoked-key-freezes-peer-list.md): A client whose key was revoked kept its list of peers for ever
 - [stale-tab-overwrites-answer](stale-tab-overwrites-answer.md): A frozen tab overwrote a finished answer with its first characters
 - [stop-during-outage-sends-no-cancel](stop-during-outage-sends-no-cancel.md): Stop during an outage never cancelled the request
 - [submission-applies-last-event-id](submission-applies-last-event-id.md): A new submission applied `Last-Event-ID` to its new answer
@@ -442,6 +445,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [late-answers-starve-prompts](late-answers-starve-prompts.md): Late answers paused all prompts until they were refused
 - [link-reset-cancels-connected-client](link-reset-cancels-connected-client.md): A connection reset right after a pause cancelled the call of a connected client.
 - [long-pass-is-refused](long-pass-is-refused.md): A prompt was refused although its rounds kept finishing, because one pass took longer than the timeout.
+- [lower-k-acknowledges-long-request](lower-k-acknowledges-long-request.md): At a lower k, the station acknowledged requests that its cache could not hold, and then refused them
 - [moves-cancel-cache-round-timeout](moves-cancel-cache-round-timeout.md): A request whose cache needed a withholding device moved between owners, and could be refused within the fault budget.
 - [partitioned-owner-pins-devices](partitioned-owner-pins-devices.md): An owner that was cut off from the other coordinators kept its blocks pinned, and the others paused and refused requests.
 - [paused-coordinator-fills-devices](paused-coordinator-fills-devices.md): With one coordinator paused, the finished requests in its cache kept the others from storing blocks
@@ -451,6 +455,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [power-cuts-reset-recomputation-limit](power-cuts-reset-recomputation-limit.md): Repeated power cuts kept a request running that never passed its furthest position.
 - [queue-limit-ignores-memory](queue-limit-ignores-memory.md): The queue grew far beyond `max_queued_requests` when memory limited the running requests.
 - [ready-peer-hides-paused-owner](ready-peer-hides-paused-owner.md): A coordinator without devices reported `ready` because a peer station was ready, and got requests that it could not run
+- [returning-devices-start-reencoding](returning-devices-start-reencoding.md): Devices that returned one by one after a long outage started a re-encoding
 - [slow-devices-delay-token](slow-devices-delay-token.md): Two slow devices and a liar delayed one token beyond the simulator's limit
 - [slow-link-shard-download-collapses](slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
 - [stalled-requests-refuse-queue](stalled-requests-refuse-queue.md): Two stalled requests got the whole queue refused

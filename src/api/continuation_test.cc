@@ -117,7 +117,7 @@ class PeerReferralTest : public ::testing::Test {
     return names;
   }
 
-  std::vector<coordinator::FleetMember> members_;
+  std::vector<coordinator::FleetMember> members_ = {{.name = "own", .is_local = true}};
   std::vector<coordinator::PeerStationReport> reports_;
 };
 
@@ -125,13 +125,22 @@ TEST_F(PeerReferralTest, KeyGoesOnlyToStationsThatKnowItOrBelongToItsCooperative
   AddPeer("member", "other key");
   AddPeer("same key", "key");
   AddPeer("copied proof", "other key");
-  members_[2].summary = members_[1].summary;
+  members_[3].summary = members_[2].summary;
   AddPeer("member with another model", "key", coordinator::PeerStationState::kOtherModel);
+  members_.back().summary.set_model_digest("other");
   AddPeer("member of version 0.4.0", "key");
   members_.back().summary.clear_coordinator_urls();
   EXPECT_THAT(ListAcceptingPeers("key"), ::testing::ElementsAre("same key"));
   EXPECT_THAT(ListAcceptingPeers("cdlm-coop1-ana"), ::testing::ElementsAre("member"));
   EXPECT_THAT(ListAcceptingPeers("cdlm-user-ana"), ::testing::IsEmpty());
+}
+
+TEST_F(PeerReferralTest, ListFollowsTheModelsWithoutAConnectionOrAnEngine) {
+  AddPeer("member that re-encodes", "key", coordinator::PeerStationState::kOtherModel);
+  AddPeer("member that is dark", "key", coordinator::PeerStationState::kUnreachable);
+  members_.back().summary.set_model_digest("other");
+  EXPECT_THAT(ListAcceptingPeers("cdlm-coop1-ana"),
+              ::testing::ElementsAre("member that re-encodes"));
 }
 
 }  // namespace

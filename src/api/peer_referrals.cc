@@ -40,12 +40,15 @@ void DescribeClientAccess(const station::CoordinatorConfig& config, const std::s
 Json FormatReferrals(const ReferralInput& input) {
   using State = coordinator::PeerStationState;
   Json peers = Json::array();
+  const auto own = std::ranges::find_if(input.members, &coordinator::FleetMember::is_local);
   for (const coordinator::FleetMember& member : input.members) {
     const auto report =
         std::ranges::find(input.reports, member.name, &coordinator::PeerStationReport::name);
     const State state = report == input.reports.end() ? State::kUnreachable : report->state;
     Json urls = ListValidUrls(member.summary);
-    if (member.is_local || state == State::kOtherModel || urls.empty()) continue;
+    // `state` compares the engines' models only, and only while the peer is connected.
+    const bool has_same_model = member.summary.model_digest() == own->summary.model_digest();
+    if (member.is_local || !has_same_model || urls.empty()) continue;
     const bool accepts_member_keys = input.is_in_cooperative(member.name);
     const bool accepts_key = input.api_key.starts_with(cooperative::kMemberKeyPrefix)
                                  ? accepts_member_keys

@@ -18,7 +18,7 @@ void DescribeClientAccess(const station::CoordinatorConfig& config, const std::s
                           proto::HealthSummary& summary);
 
 struct ReferralInput {
-  std::span<const coordinator::FleetMember> members;
+  std::span<const coordinator::FleetMember> members;  // Including the local one.
   std::span<const coordinator::PeerStationReport> reports;
   // Whether the station with this name belongs to this station's cooperative.
   std::function<bool(const std::string& name)> is_in_cooperative;

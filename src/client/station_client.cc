@@ -310,6 +310,10 @@ void StationClient::UpdatePeers(const Result<Json>& body) {
   if (body.IsOk()) {
     peers_ = ParsePeerStations(*body, urls_[0]);
     SavePeerList(cache_file, *body);
+  } else if (body.GetStatus().GetCode() == StatusCode::kPermissionDenied) {
+    // With this key, the client would never learn that a peer has been removed.
+    peers_.emplace();
+    SavePeerList(cache_file, Json::object());
   } else if (!peers_ && is_station_dark_) {
     peers_ = ParsePeerStations(LoadPeerList(cache_file), urls_[0]);
   }

@@ -120,7 +120,9 @@ proto::HealthSummary SummarizeOwnStation(const station::CoordinatorConfig& confi
                                          const FleetNode* fleet) {
   proto::HealthSummary summary =
       api::SummarizeStation(config, model ? model->name : "", log.GetStationStatus());
-  if (fleet != nullptr) api::DescribeClientAccess(config, fleet->GetStationName(), summary);
+  if (fleet == nullptr) return summary;
+  api::DescribeClientAccess(config, fleet->GetStationName(), summary);
+  if (model) summary.set_model_digest(std::string(ViewText(model->digest)));
   return summary;
 }
 

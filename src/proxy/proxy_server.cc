@@ -65,8 +65,9 @@ class ProxyHandler final : public net::HttpHandler {
     }
     const uint64_t id = next_exchange_id_++;
     try {
-      ExchangeOptions options{retry_timeout_, FindPeerName(request.path),
-                              std::bind_front(&ProxyHandler::RecordPeer, this)};
+      ExchangeOptions options{
+          retry_timeout_, FindPeerName(request.path),
+          std::bind_front(&ProxyHandler::RecordPeer, this, client_.IsStationDark())};
       options.on_finished =
           [this, id, first_url = client_.GetCurrentUrl()](const client::StationClient& client) {
             // Later requests skip the coordinator that this one had to leave.
@@ -96,10 +97,13 @@ class ProxyHandler final : public net::HttpHandler {
     return entry == peer_names_.end() ? "" : entry->second;
   }
 
-  void RecordPeer(const std::string& peer_name, const std::string& request_id) {
+  // A request that `has_skipped_station` is no evidence that the station is still dark.
+  void RecordPeer(bool has_skipped_station, const std::string& peer_name,
+                  const std::string& request_id) {
     if (!peer_names_.insert_or_assign(request_id, peer_name).second) return;
     moved_request_ids_.push_back(request_id);
-    client_.MarkStationDark();  // Until the next discovery, new requests skip it.
+    // Until the next discovery, new requests skip it.
+    if (!has_skipped_station) client_.MarkStationDark();
     if (moved_request_ids_.size() <= kMaxMovedRequestCount) return;
     peer_names_.erase(moved_request_ids_.front());
     moved_request_ids_.pop_front();

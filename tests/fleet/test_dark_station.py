@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -16,7 +17,7 @@ from cooperative_support import (
 )
 from load_tool.api_client import read_server_events
 from load_tool.processes import wait_until
-from load_tool.station import get_binary_path
+from load_tool.station import get_binary_path, run_command
 
 pytestmark = pytest.mark.xdist_group("dark-station")
 
@@ -32,7 +33,10 @@ def running_cooperative(tiny_model, tmp_path_factory):
     options_by_name = {
         "north": ("--faulty-devices", "--coordinator-option", "min_local_job_count=8"),
         # Its own system prompt must not enter a continued answer.
-        "south": ("--coordinator-option", "system_prompt=Be brief."),
+        "south": (
+            *("--faulty-devices", "--coordinator-option", "min_local_job_count=8"),
+            *("--coordinator-option", "system_prompt=Be brief."),
+        ),
     }
     with start_cooperative(tiny_model, directory, options_by_name) as (stations, key):
         stations[0].set_device_fault(stations[0].devices[0], "throttle", SLOW_DEVICE)
@@ -98,6 +102,37 @@ def test_proxy_continues_an_answer_and_both_copies_agree(cooperative, tiny_model
     assert home.fetch_json(path)["token_ids"] == expected
 
 
+def test_late_answer_of_a_peer_does_not_make_the_proxy_leave_its_returned_station(cooperative):
+    north, south, key = cooperative
+    with start_proxy(connect_member(north, key)) as client, ThreadPoolExecutor() as executor:
+
+        def fetch_station_names():
+            answer = client.completions.create(model="any", prompt="Frost?", max_tokens=1)
+            return answer.computed_at
+
+        def count_peer_requests():
+            return len(connect_member(south, key).fetch_json("/v1/requests")["data"])
+
+        cut_power(north)
+        assert fetch_station_names() == ["south"]
+        request_count = count_peer_requests()
+        south.set_device_fault(south.devices[0], "throttle", SLOW_DEVICE)
+        late_answer = executor.submit(
+            client.completions.create,
+            model="any",
+            prompt="Hail?",
+            max_tokens=1500,
+            extra_body={"ignore_eos": True},
+        )
+        wait_until(lambda: count_peer_requests() > request_count, "the peer has the request")
+        restore_power(north)
+        wait_until(lambda: fetch_station_names() == ["north"], "the proxy has returned")
+        assert not late_answer.done()
+        south.set_device_fault(south.devices[0], "throttle", {"stall_probability": 0})
+        assert late_answer.result().computed_at == ["south"]
+        assert fetch_station_names() == ["north"]
+
+
 def test_ask_continues_and_remembers_the_peer_only_for_a_member_key(cooperative, tiny_model):
     north, _, key = cooperative
     command = [get_binary_path(), "ask", "--url", north.replicas[0].url, "--json", "--seed=3"]
@@ -127,6 +162,20 @@ def test_ask_continues_and_remembers_the_peer_only_for_a_member_key(cooperative,
     assert "Computed at north, south." in notices
     later = subprocess.run(member_command, capture_output=True, text=True, check=True)
     assert json.loads(later.stdout)["computed_at"] == ["south"]
+
+
+def test_client_forgets_the_peers_when_the_station_refuses_its_key(
+    cooperative, running_cooperative, tmp_path
+):
+    directory = running_cooperative[2]
+    key = run_cooperative_command(directory, "key", "create", "Omar")
+    command = [get_binary_path(), "ask", "--url", cooperative[0].replicas[0].url]
+    command += ["--api-key", key, "--max-tokens=1", "Frost?"]
+    run_command(*command)
+    [peer_file] = (tmp_path / "codedlm").iterdir()
+    run_cooperative_command(directory, "key", "revoke", "Omar")
+    assert subprocess.run(command, capture_output=True).returncode != 0
+    assert not peer_file.exists()
 
 
 @pytest.mark.parametrize("logprobs", [False, True])
@@ -170,3 +219,34 @@ def test_kept_prompts_and_removed_stations_have_no_continuation(tiny_model, tmp_
         continue_answer(east, continuations[0], 0)
         run_cooperative_command(directory, "cooperative", "remove", "west", "--yes")
         assert call_api(east, "POST", "/v1/continuations", continuations[1]).status == 403
+
+
+def test_dark_peer_with_another_model_is_not_listed(tiny_model, tmp_path):
+    directory, other_model = tmp_path / "cooperative", tmp_path / "model"
+    run_command(
+        get_binary_path(),
+        "model",
+        "generate",
+        "--preset=tiny",
+        "--seed=99",
+        "--output",
+        other_model,
+    )
+    with start_cooperative(tiny_model, directory, {"east": (), "west": ()}) as ((east, west), key):
+        member = connect_member(east, key)
+
+        def wait_for_peer_state(state):
+            wait_until(
+                lambda: member.fetch_json("/v1/status")["peers"][0]["state"] == state,
+                f"the peer's state is {state}",
+            )
+
+        assert [peer["name"] for peer in member.fetch_json("/v1/peers")["peers"]] == ["west"]
+        run_command(
+            get_binary_path(), "model", "install", other_model, "--directory", west.directory
+        )
+        wait_for_peer_state("other_model")
+        wait_until(lambda: member.fetch_json("/v1/peers")["peers"] == [], "no peer is listed")
+        cut_power(west)
+        wait_for_peer_state("unreachable")
+        assert member.fetch_json("/v1/peers")["peers"] == []
