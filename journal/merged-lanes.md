@@ -77,6 +77,14 @@ So the wavefront gains 4 to 10%, and **merging by itself has not yet beaten one 
 4. **One of the 12 devices was nearly always unused.** A merged request goes to devices without tiles too, and superseded the round with which a stalled device would have
    shown that it was awake. It then stayed unused for the whole probe period of 1 s. Such a device now sends a keep-alive. The tables above precede this fix.
 
+## The whole model
+
+[performance.md](../docs/performance.md#this-version) has three alternating runs of eecc5fa against 0f04fac, with 40 layers and every token checked. By their medians, 25 answers are 1.16 times as
+fast, one answer 1.16 times, and a prompt 1.03 times. A quarter-length burst has 0.87 times the p99. **The targets of 1.4, 1.25 and 0.7 are missed.** The gain of riding alone was not measured.
+
+Two figures of those runs are unexplained. Gate and up take 5.6 to 7.1 ms from their first reply to their last, which is longer than in the windows above, although a device computes
+them in about 1.8 ms. And 22 to 28% of a prompt's rounds are hedged, in both versions.
+
 ## What binds
 
 No single resource does. On C, a device multiplies for 45% of the time, at 90 to 110 GMAC/s, and is busy for 65%. An owner is busy for 62%, and its link for about half. Two lanes cannot
