@@ -101,7 +101,8 @@ Status StartInstallation(const ApiContext& context, const RouteCall& call) {
   }
   if (config->arithmetic_version > 1 &&
       context.log.GetClusterVersion() < coordinator::kClusterVersion5) {
-    return MakeError(StatusCode::kInvalidArgument,
+    // The caller retries, because a coordinator that has just started has not loaded the version.
+    return MakeError(StatusCode::kUnavailable,
                      "a model with arithmetic version {} needs cluster version 5; complete "
                      "'codedlm upgrade' first, or import the model with --arithmetic-version 1",
                      config->arithmetic_version);
