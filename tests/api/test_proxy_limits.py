@@ -18,6 +18,7 @@ from threading import Event, Semaphore, Thread
 
 import pytest
 
+from clock_offset import make_clock_launcher
 from load_tool.api_client import ApiClient
 from load_tool.errors import LoadToolError
 from load_tool.station import get_binary_path, run_command
@@ -374,9 +375,10 @@ def test_final_410_is_not_retried_beside_a_failing_coordinator(cleanups):
 
 def test_coordinator_with_an_expired_certificate_is_skipped(cleanups, tmp_path):
     urls, certificates = [], [tmp_path / "expired.pem", tmp_path / "valid.pem"]
-    for certificate, clock_offset in zip(certificates, ["-9d", "-1d"], strict=True):
+    for certificate, offset_days in zip(certificates, [-9, -1], strict=True):
         run_command(
-            *("faketime", "-f", clock_offset, "openssl", "req", "-x509", "-days", 5, "-nodes"),
+            *make_clock_launcher(days=offset_days),
+            *("openssl", "req", "-x509", "-days", 5, "-nodes"),
             *("-newkey", "ed25519", "-keyout", certificate.with_suffix(".key")),
             *("-subj", f"/CN={certificate.stem}", "-addext", "subjectAltName=IP:127.0.0.1"),
             *("-out", certificate),

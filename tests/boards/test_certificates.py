@@ -12,6 +12,7 @@ import pytest
 from board_network import COORDINATOR_HOSTS, SMALL_CODE, STATION, requires_root
 from playwright.sync_api import expect
 
+from clock_offset import make_clock_launcher
 from load_tool.api_client import HttpStatusError
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
@@ -119,16 +120,17 @@ def test_init_refuses_the_host_of_another_station_until_that_is_removed(tmp_path
 def test_a_lagging_clock_neither_hides_an_expiry_nor_fails_status(network):
     network.set_up_small_station()
 
-    def run_at_offset(offset, *command):
+    def run_at_offset(offset_days, *command):
         return run_command(
-            *("faketime", "-f", offset, get_binary_path(), *command),
+            *make_clock_launcher(days=offset_days),
+            *(get_binary_path(), *command),
             *("--directory", network.directory / STATION),
             *("--ca-file", network.directory / "cooperative/root-ca.pem"),
         )
 
     for command in (["status"], ["fleet", "status"]):
-        assert EXPIRY_WARNING in run_at_offset("+370d", *command)  # The boards lag by this much.
-        assert EXPIRY_WARNING not in run_at_offset("-900d", *command)
+        assert EXPIRY_WARNING in run_at_offset(370, *command)  # The boards lag by this much.
+        assert EXPIRY_WARNING not in run_at_offset(-900, *command)
     client = network.connect_client()
     pattern = r'codedlm_node_certificate_expiry_timestamp_seconds\{node="coordinator-0"\} (\S+)'
     assert float(re.search(pattern, client.fetch_text("/metrics"))[1]) == fetch_expiry_time(client)
@@ -158,7 +160,9 @@ def test_an_existing_station_adopts_the_root_and_renews_an_expired_certificate(n
     with pytest.raises(ssl.SSLCertVerificationError):
         fetch_expiry_time(phone)
 
-    run_command("faketime", "-f", "-400d", get_binary_path(), "enroll", "--directory", station)
+    run_command(
+        *make_clock_launcher(days=-400), get_binary_path(), "enroll", "--directory", station
+    )
     install_node(coordinator, "coordinator", 0)
     network.add_board("spare").switch_on().wait_for_log("this board is pending")
     with pytest.raises(ssl.SSLCertVerificationError, match="expired"):

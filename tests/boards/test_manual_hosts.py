@@ -6,6 +6,7 @@ import pytest
 from board_network import BACKUP, COORDINATOR_HOSTS, ONE_DEVICE, STATION, UPDATE, requires_root
 from test_certificates import fetch_expiry_time
 
+from clock_offset import make_clock_launcher
 from load_tool.api_client import HttpStatusError
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
@@ -48,7 +49,9 @@ def test_replacement_of_a_coordinator_outranks_an_approved_board(network):
 def test_renewed_certificate_outlasts_the_data_directory(network):
     network.create_station(*ONE_DEVICE, *RELATIVE_DATA, *RELATIVE_DEVICE_DATA)
     station = network.directory / STATION
-    run_command("faketime", "-f", "-300d", get_binary_path(), "enroll", "--directory", station)
+    run_command(
+        *make_clock_launcher(days=-300), get_binary_path(), "enroll", "--directory", station
+    )
     hosts = [network.add_board("manual", address) for address in COORDINATOR_HOSTS]
     for node_id, host in enumerate(hosts):
         network.install_node(host, "coordinator", node_id)
@@ -69,7 +72,9 @@ def test_renewed_certificate_outlasts_the_data_directory(network):
     wait_until(lambda: fetch_expiry_time(client) == expiry_time, "the renewal is restored")
 
     # A newly installed chain takes precedence over the stored renewal of the former one.
-    run_command("faketime", "-f", "-100d", get_binary_path(), "enroll", "--directory", station)
+    run_command(
+        *make_clock_launcher(days=-100), get_binary_path(), "enroll", "--directory", station
+    )
     network.install_node(hosts[0], "coordinator", 0)
     network.wait_for_states()
     network.check_answer()
@@ -79,7 +84,9 @@ def test_renewed_certificate_outlasts_the_data_directory(network):
 def test_renewed_certificate_outlasts_the_data_directory_of_the_only_coordinator(network):
     network.create_station(*ONE_DEVICE, *RELATIVE_DATA, coordinator_count=1)
     station = network.directory / STATION
-    run_command("faketime", "-f", "-300d", get_binary_path(), "enroll", "--directory", station)
+    run_command(
+        *make_clock_launcher(days=-300), get_binary_path(), "enroll", "--directory", station
+    )
     host = network.add_board("manual", COORDINATOR_HOSTS[0])
     network.install_node(host, "coordinator", 0)
     wait_until(lambda: any(host.directory.glob("spec-cache/*")), "the store has the spec")
@@ -109,9 +116,9 @@ def test_restored_renewal_yields_to_a_later_one_in_the_store(network):
     hosts = start_manual_station(network)
     client = network.connect_client()
 
-    def renew_certificates(clock_offset):
+    def renew_certificates(offset_days):
         arguments = ("cooperative", "renew", "--cooperative", network.directory / "cooperative")
-        run_command("faketime", "-f", clock_offset, get_binary_path(), *arguments)
+        run_command(*make_clock_launcher(days=offset_days), get_binary_path(), *arguments)
         return fetch_expiry_time(client)
 
     def restart_coordinator():
@@ -119,10 +126,10 @@ def test_restored_renewal_yields_to_a_later_one_in_the_store(network):
         network.wait_for_states()
         network.check_answer()
 
-    renew_certificates("-300d")
+    renew_certificates(-300)
     [renewal_file] = (hosts[0].directory / "spec-cache").glob("https-chain-*.pem")
     backup_chain = renewal_file.read_text()
-    expiry_time = renew_certificates("-1d")
+    expiry_time = renew_certificates(-1)
     latest_chain = renewal_file.read_text()
     hosts[0].switch_off()
     renewal_file.write_text(backup_chain)
@@ -131,7 +138,7 @@ def test_restored_renewal_yields_to_a_later_one_in_the_store(network):
     assert renewal_file.read_text() == latest_chain
 
     # A new renewal counts even if it expires earlier, as after the correction of a clock.
-    corrected_expiry_time = renew_certificates("-100d")
+    corrected_expiry_time = renew_certificates(-100)
     assert corrected_expiry_time < expiry_time
     restart_coordinator()
     assert fetch_expiry_time(client) == corrected_expiry_time
@@ -141,7 +148,7 @@ def test_restored_renewal_yields_to_a_later_one_in_the_store(network):
         host.switch_off()
     wait_until(lambda: not client.fetch_json("/v1/spec")["has_store"], "the store is unavailable")
     with pytest.raises(LoadToolError, match="3 of 3 certificates were not renewed"):
-        renew_certificates("-200d")
+        renew_certificates(-200)
     assert fetch_expiry_time(client) == corrected_expiry_time
 
 

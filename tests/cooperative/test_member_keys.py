@@ -13,6 +13,7 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
+from clock_offset import make_clock_launcher
 from load_tool.api_client import ApiClient, HttpStatusError
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
@@ -163,7 +164,8 @@ def test_directory_from_a_backup_issues_no_key_for_a_known_name(cooperative, tin
 
 def test_copy_with_a_wrong_clock_undoes_no_revocation(cooperative, tiny_model, tmp_path):
     laptop = shutil.copytree(cooperative, tmp_path / "laptop")
-    command = ("faketime", "-f", "+2h", get_binary_path(), "key", "create", "--cooperative", laptop)
+    launcher = make_clock_launcher(hours=2)
+    command = (*launcher, get_binary_path(), "key", "create", "--cooperative", laptop)
     keys = [run_command(*command, name).strip() for name in ("Ana", "Li")]
     with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR) as station:
         run_key_command(cooperative, "revoke", keys[0])
@@ -180,7 +182,7 @@ def test_name_covers_a_replacement_key_from_a_copy_with_a_wrong_clock(
 ):
     run_key_command(cooperative, "create", "Ana")
     laptop = shutil.copytree(cooperative, tmp_path / "laptop")
-    command = ("faketime", "-f", "+2h", get_binary_path(), "key")
+    command = (*make_clock_launcher(hours=2), get_binary_path(), "key")
     run_command(*command, "revoke", "Ana", "--cooperative", laptop)
     key = run_command(*command, "create", "Ana", "--cooperative", laptop).strip()
     with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR) as station:
@@ -235,7 +237,7 @@ def test_sync_revokes_a_concurrent_replacement_key_by_its_own_record(cooperative
     run_key_command(cooperative, "create", "Ana")
     laptop = shutil.copytree(cooperative, tmp_path / "laptop")
     run_key_command(cooperative, "revoke", "Ana")
-    command = ("faketime", "-f", "+2h", get_binary_path(), "key")
+    command = (*make_clock_launcher(hours=2), get_binary_path(), "key")
     run_command(*command, "revoke", "Ana", "--cooperative", laptop)
     run_command(*command, "create", "Ana", "--cooperative", laptop)
 

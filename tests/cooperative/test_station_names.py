@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from test_member_keys import ONE_COORDINATOR, create_cooperative, is_key_accepted, run_key_command
 
+from clock_offset import make_clock_launcher
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command, start_station
@@ -59,7 +60,7 @@ def test_station_that_lost_its_name_is_reported_until_it_is_enrolled_or_removed(
     office, tiny_model, tmp_path, is_first_removed
 ):
     laptop = shutil.copytree(office, tmp_path / "laptop")
-    init_south(office, launcher=("faketime", "-f", "-1h"))
+    init_south(office, launcher=make_clock_launcher(hours=-1))
     shutil.rmtree(office / "stations/south")
     if is_first_removed:
         run_cooperative_command(office, "remove", "south", "--yes")
@@ -86,7 +87,7 @@ def test_displaced_station_is_reported_after_a_sync_that_could_not_save(
 ):
     with start_station(tiny_model, office / "stations/north", ONE_COORDINATOR):
         laptop = shutil.copytree(office, tmp_path / "laptop", ignore=shutil.ignore_patterns("data"))
-        init_south(office, launcher=("faketime", "-f", "-1h"))
+        init_south(office, launcher=make_clock_launcher(hours=-1))
         assert "1 of 2 stations" in run_cooperative_command(office, "sync").stderr
         init_south(laptop)
         command = (get_binary_path(), "cooperative", "sync", "--cooperative", laptop)
@@ -252,7 +253,7 @@ def test_backup_does_not_undo_the_removal_of_a_renamed_station(
         if loses_name_by_removal:
             assert run_cooperative_command(office, "remove", "south", "--yes").returncode == 0
             merge_registry(office, laptop)
-    init_south(laptop, launcher=("faketime", "-f", "+1h"))
+    init_south(laptop, launcher=make_clock_launcher(hours=1))
     merge_registry(laptop, office)
     south.rename(east)
     with start_station(tiny_model, east, ONE_COORDINATOR) as station:
