@@ -32,6 +32,7 @@ class Settings:
     dark_at_s: float = 0  # The busy station is dark from then on, if dark_for_s is positive.
     dark_for_s: float = 0
     timeout_s: float = 1500
+    first_port: int = 7400  # Runs with different ranges of 27 ports can share their hosts.
 
 
 @dataclass(frozen=True)

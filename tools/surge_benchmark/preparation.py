@@ -18,13 +18,13 @@ from surge_benchmark.plan import (
 COORDINATOR_COUNT = 3
 STATION_LAYOUT = ("--devices", 1, "-k", 1, "-f", 0)
 BASELINE_VERSION = "0.4.0"  # It accepts that layout without an option.
-FIRST_PORT = 7400
 API_CHAIN_FILE_NAME = "api-chain.pem"
 PORT_KEYS = ("api", "device", "control", "cache", "etcd_client", "etcd_peer", "fleet")
 
 
-def get_api_url(host: str, coordinator_id: int) -> str:
-    return f"https://{host}:{FIRST_PORT + 10 * coordinator_id}"
+def get_api_port(settings: Settings, coordinator_id: int) -> int:
+    """The coordinator's other ports follow it, in the order of PORT_KEYS."""
+    return settings.first_port + 10 * coordinator_id
 
 
 def generate_model(output_directory: Path) -> None:
@@ -32,16 +32,16 @@ def generate_model(output_directory: Path) -> None:
     run_command(*command, "--output", output_directory)
 
 
-def _format_coordinator_tables(host: str) -> str:
+def _format_coordinator_tables(host: str, settings: Settings) -> str:
     lines = []
     for coordinator_id in range(COORDINATOR_COUNT):
         lines += ["[[coordinators]]", f"host = {json.dumps(host)}"]
-        first_port = FIRST_PORT + 10 * coordinator_id
+        first_port = get_api_port(settings, coordinator_id)
         lines += [f"{key}_port = {first_port + index}" for index, key in enumerate(PORT_KEYS)]
     return "\n".join(lines) + "\n"
 
 
-def _create_station(directory: Path, station_index: int, host: str, prefixes: list[str]) -> None:
+def _create_station(directory: Path, station_index: int, host: str, settings: Settings) -> None:
     """`init` gives all coordinators the same ports, so it gets other hosts at first."""
     initial_hosts = ",".join(f"172.31.{station_index}.{n + 1}" for n in range(COORDINATOR_COUNT))
     command = ["init", "--directory", directory, "--coordinator", initial_hosts, *STATION_LAYOUT]
@@ -52,7 +52,7 @@ def _create_station(directory: Path, station_index: int, host: str, prefixes: li
         "link_mbit_per_s=0",
         f"https_certificate_file={API_CHAIN_FILE_NAME}",
         "https_key_file=key.pem",
-        f"shared_prefixes={json.dumps(prefixes)}",
+        f"shared_prefixes={json.dumps(draw_prefixes(settings))}",
     ):
         command += ["--coordinator-option", option]
     if run_command(get_binary_path(), "--version").split()[-1] != BASELINE_VERSION:
@@ -60,7 +60,7 @@ def _create_station(directory: Path, station_index: int, host: str, prefixes: li
     run_command(get_binary_path(), *command)
     spec_path = directory / "station.toml"
     options_text = spec_path.read_text().partition("[[coordinators]]")[0]
-    spec_path.write_text(options_text + _format_coordinator_tables(host))
+    spec_path.write_text(options_text + _format_coordinator_tables(host, settings))
     run_command(get_binary_path(), "enroll", "--directory", directory)
     # With the chain under its usual name, each coordinator would listen for boards on one port.
     for path in list(directory.glob("coordinator-*/https-chain.pem")):
@@ -90,7 +90,7 @@ def prepare_run(directory: Path, hosts: list[str], settings: Settings) -> Plan:
     api_keys = _create_keys(cooperative, settings.question_count)
     for index, host in enumerate(hosts):
         station_directory = cooperative / "stations" / format_station_name(index)
-        _create_station(station_directory, index, host, draw_prefixes(settings))
+        _create_station(station_directory, index, host, settings)
     # A station's registry lists only the earlier ones, and nothing runs `cooperative sync`.
     for path in cooperative.glob("stations/*/coordinator-*/registry"):
         path.write_bytes((cooperative / "registry").read_bytes())

@@ -27,7 +27,7 @@ from surge_benchmark.plan import (
     make_throttle,
     read_plan,
 )
-from surge_benchmark.preparation import COORDINATOR_COUNT, get_api_url
+from surge_benchmark.preparation import COORDINATOR_COUNT, get_api_port
 
 POLL_PERIOD_S = 1
 # The station has seen every peer by then, and the proxy starts.
@@ -52,7 +52,8 @@ class StationRun:
         self._data_directory = data_directory / self._name
         self._output_directory = output_directory
         self._ca_path = directory / "cooperative/root-ca.pem"
-        self._urls = [get_api_url(self._plan.hosts[index], n) for n in range(COORDINATOR_COUNT)]
+        ports = [get_api_port(self._plan.settings, n) for n in range(COORDINATOR_COUNT)]
+        self._urls = [f"https://{self._plan.hosts[index]}:{port}" for port in ports]
         self._tls_context = ssl.create_default_context(cafile=self._ca_path)
         self._nodes: list[subprocess.Popen[bytes]] = []
         output_directory.mkdir(parents=True, exist_ok=True)
