@@ -99,20 +99,8 @@ Status StartInstallation(const ApiContext& context, const RouteCall& call) {
     return MakeError(StatusCode::kInvalidArgument, "the station cannot run this model: {}",
                      status.GetMessage());
   }
-  if (config->arithmetic_version > 1 &&
-      context.log.GetClusterVersion() < coordinator::kClusterVersion5) {
-    // The caller retries, because a coordinator that has just started has not loaded the version.
-    return MakeError(StatusCode::kUnavailable,
-                     "a model with arithmetic version {} needs cluster version 5; complete "
-                     "'codedlm upgrade' first, or import the model with --arithmetic-version 1",
-                     config->arithmetic_version);
-  }
-  const auto start_installation = [digest](coordinator::MaintenanceRecord& record) {
-    record.next_model_digest = digest == record.model_digest ? coordinator::kNoModel : digest;
-    record.installation_error.clear();
-    ++record.installation_count;
-  };
-  RunCommand(context.log, call, "model", coordinator::MakeMaintenanceUpdate(start_installation),
+  RunCommand(context.log, call, "model",
+             coordinator::MakeModelInstallation(digest, config->arithmetic_version),
              MakeMaintenanceReply(context, call));
   return {};
 }

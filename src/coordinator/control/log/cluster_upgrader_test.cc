@@ -11,6 +11,16 @@ using ::testing::Not;
 
 using FreshStationTest = RequestLogTest;
 
+constexpr Digest kNewModelDigest = {7};
+
+auto MakeInstallationCall(RequestLog& log, uint32_t arithmetic_version) {
+  return [&log, arithmetic_version](RequestLog::StatusCallback on_done) {
+    log.CommitCommand({"model", fmt::format("install-{}", arithmetic_version), log.GetRevision()},
+                      MakeModelInstallation(kNewModelDigest, arithmetic_version),
+                      std::move(on_done));
+  };
+}
+
 TEST_F(FreshStationTest, StartsAtTheNewestVersionWhileOneCoordinatorHasNeverRun) {
   options_.save_snapshot = [](const std::string&) { return Status(StatusCode::kUnavailable, ""); };
   store_.emplace(scheduler_, network_, store_options_);
@@ -24,7 +34,31 @@ TEST_F(FreshStationTest, StartsAtTheNewestVersionWhileOneCoordinatorHasNeverRun)
   EXPECT_EQ(GetLog(0).GetClusterVersion(), kMaxClusterVersion);
 }
 
+TEST_F(FreshStationTest, InstallationBeforeTheFirstClusterVersionWaitsForIt) {
+  store_.emplace(scheduler_, network_, store_options_);
+  replicas_.resize(3);
+  for (uint32_t id = 0; id < 3; ++id) loops_.emplace_back(scheduler_, id);
+  for (uint32_t id = 0; id < 3; ++id) StartReplica(id);
+  EXPECT_EQ(AwaitResult<Status>(MakeInstallationCall(GetLog(0), 2)).GetCode(),
+            StatusCode::kUnavailable);
+  ASSERT_TRUE(RunUntil([&] { return GetLog(0).GetMaintenanceRecord().has_value(); }));
+  ASSERT_EQ(GetLog(0).GetClusterVersion(), kClusterVersion4);  // The loaded store is empty.
+  const auto status = AwaitResult<Status>(MakeInstallationCall(GetLog(0), 2));
+  ASSERT_TRUE(status.IsOk()) << status.GetMessage();
+  EXPECT_EQ(GetLog(0).GetMaintenanceRecord()->next_model_digest, kNewModelDigest);
+}
+
 using ClusterUpgraderTest = UpgradeFixture;
+
+TEST_F(ClusterUpgraderTest, OnlyArithmeticVersion1IsInstalledBesideALegacyCoordinator) {
+  UpgradeCoordinators({0, 1});
+  const auto status = AwaitResult<Status>(MakeInstallationCall(GetLog(0), 2));
+  EXPECT_EQ(status.GetCode(), StatusCode::kInvalidArgument);
+  EXPECT_THAT(status.GetMessage(), HasSubstr("needs cluster version 5"));
+  EXPECT_EQ(GetLog(0).GetMaintenanceRecord()->next_model_digest, kNoModel);
+  EXPECT_TRUE(AwaitResult<Status>(MakeInstallationCall(GetLog(0), 1)).IsOk());
+  EXPECT_EQ(GetLog(0).GetMaintenanceRecord()->next_model_digest, kNewModelDigest);
+}
 
 TEST_F(ClusterUpgraderTest, VersionIsRaisedOnlyAfterTheLastCoordinatorIsUpgraded) {
   UpgradeCoordinators({0, 1});

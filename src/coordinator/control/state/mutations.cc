@@ -271,6 +271,23 @@ Mutation MakeMaintenanceUpdate(MaintenanceControl::RecordUpdate update) {
   return {.subject = kMaintenanceKey, .plan = std::move(plan)};
 }
 
+Mutation MakeModelInstallation(const Digest& digest, uint32_t arithmetic_version) {
+  auto plan = [=](const StationState& state, store::Transaction& transaction) -> PlanResult {
+    if (arithmetic_version > 1 && state.GetClusterVersion() < kClusterVersion5) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "a model with arithmetic version {} needs cluster version 5; complete "
+                       "'codedlm upgrade' first, or import the model with --arithmetic-version 1",
+                       arithmetic_version);
+    }
+    MaintenanceRecord record = state.GetMaintenance();
+    record.next_model_digest = digest == record.model_digest ? kNoModel : digest;
+    record.installation_error.clear();
+    ++record.installation_count;
+    return PlanPut(state, EncodeMaintenance(record), transaction);
+  };
+  return {.subject = kMaintenanceKey, .plan = std::move(plan)};
+}
+
 Mutation MakeSpecUpdate(SpecUpdate update) {
   auto plan = [update = std::move(update)](const StationState& state,
                                            store::Transaction& transaction) -> PlanResult {
