@@ -11,7 +11,7 @@ An independent tester (a model) read and ran commit 719112ea.
 | Reading previews, restarted inputs and accusations | No path from an unchecked value to a token, a block or an accusation was found |
 | Reading the TLS record layer: nonces, key updates and limits | No defect was found. `TlsConnectionTest` now covers the limit on short records |
 | Reading the planner | A prompt waited for an answer pass even if no answer was runnable. It now gets its own pass |
-| `WaitingPromptsLeaveRoomForATakeover` with `CODEDLM_TEST_SCHEDULER_SEED` from 1 to 64 | 29 seeds count 2 to 5 repaired shares, with correct answers. Losing the owner after 1, 5 or 20 tokens makes no difference. In 20 of them, the owner already has a block that is not stored. The cause is unknown. Open |
+| `WaitingPromptsLeaveRoomForATakeover` with `CODEDLM_TEST_SCHEDULER_SEED` from 1 to 64 | 29 seeds count 2 to 5 repaired shares, with correct answers. Losing the owner after 1, 5 or 20 tokens makes no difference. The fixture's devices held 35 blocks and not 36: it omitted the larger first blocks, and took the estimate of the shards for exact. With both corrected, all 64 pass in both arithmetic versions |
 
 Neither run of `promise_check` exercised P4 or P6. `RoundEventTap` shows what the simulator reaches: 600 seeds had 104,370 merged rounds,
 658 partial inputs, and 427 restarted inputs, of which 128 had no liar.

@@ -17,9 +17,19 @@ class EngineDeviceMemoryTest : public EngineFixture {
     resident_block_count_ = 0;
     block_capacity_ = kEngineCount * kOwnerBlockCount;
     tuning_.spreads_prompts = false;
+    SetDeviceMemory(/*session_count=*/kEngineCount);
+  }
+
+  // As in CountDeviceBlocks, each session's first block is larger than the others.
+  void SetDeviceMemory(uint32_t session_count) {
     const MemoryPlan plan =
         *MakeMemoryPlan(model_.GetConfig(), code_, {kEngineCount, kMemoryBytes, kMemoryBytes, {}});
-    device_memory_bytes_ = plan.shard_bytes + block_capacity_ * plan.block.share_bytes;
+    // shard_bytes is an estimate within 2%. The margin must not add room for a block.
+    const uint64_t margin_bytes = plan.shard_bytes / 50;
+    EXPECT_LT(margin_bytes, plan.block.share_bytes);
+    device_memory_bytes_ = plan.shard_bytes + margin_bytes +
+                           session_count * plan.first_block.share_bytes +
+                           (block_capacity_ - session_count) * plan.block.share_bytes;
   }
 
   std::string StartJobWithBlocks(uint32_t owner, uint32_t block_count, uint32_t answer_length = 2) {
@@ -116,6 +126,7 @@ TEST_F(EngineDeviceMemoryTest, ReconnectionLeavesUnusedBlocksEvictable) {
 }
 
 TEST_F(EngineDeviceMemoryTest, BrokenLinkBetweenOwnersRaisesNoLimit) {
+  SetDeviceMemory(/*session_count=*/2 * kEngineCount);
   StartStation();
   FillDevices();
   network_.PartitionNodes(1, 2);
