@@ -438,6 +438,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [full-cache-pauses-healthy-station](full-cache-pauses-healthy-station.md): A station without any fault paused once its cache was full
 - [headers-fill-body-quota](headers-fill-body-quota.md): Uploads that had sent only headers used up the quota of bodies
 - [hosted-batch-blocks-local-user](hosted-batch-blocks-local-user.md): Another station's batch kept a station's own user waiting for memory
+- [idle-owner-hides-pause](idle-owner-hides-pause.md): Stalled requests moved from owner to owner, and the station reported no pause
 - [impaired-coordinator-hosts-jobs](impaired-coordinator-hosts-jobs.md): An impaired coordinator lost its own requests, and then took those of other stations
 - [interrupted-key-change-locks-out](interrupted-key-change-locks-out.md): An interrupted `station update --new-api-key` could not be repeated, and discarded a key that a coordinator used
 - [large-body-memory](large-body-memory.md): One request of 2 MB raised a coordinator's memory by up to 333 MB

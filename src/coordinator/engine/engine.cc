@@ -84,6 +84,7 @@ void Engine::StartJob(InferenceJob job) {
 }
 
 void Engine::StopJob(std::string request_id) {
+  if (runner_.GetOldestRoundAge() >= kPauseTicks) probe_.StartProbe();
   sessions_.RemoveJob(request_id);
   RequestPass();
 }
@@ -285,6 +286,7 @@ void Engine::EndAnswerPass(const AnswerPipeline& answers, std::vector<SessionChu
 void Engine::EndPass(std::vector<SessionChunk> chunks) {
   if (chunks.empty()) return RequestPass();
   integrity_.VerifyChunks(chunks);
+  probe_.EndProbe();
   std::vector<GeneratedToken> tokens;
   for (size_t i = 0; i < chunks.size(); ++i) {
     Session& session = *chunks[i].session;
@@ -354,7 +356,7 @@ std::string Engine::DescribePause() const {
                        coding::CountSlots(devices_.GetReadySlots()), options_.code.GetDeviceCount(),
                        devices_.GetQuorumSize());
   }
-  if (runner_.GetOldestRoundAge() >= kPauseTicks) {
+  if (runner_.GetOldestRoundAge() >= kPauseTicks || probe_.IsRunning()) {
     return fmt::format("fewer than {} devices are returning correct shares",
                        devices_.GetQuorumSize());
   }

@@ -13,6 +13,7 @@
 #include "coordinator/engine/prompt_spreader.h"
 #include "coordinator/engine/session_table.h"
 #include "coordinator/engine/slice_server.h"
+#include "coordinator/engine/stall_probe.h"
 #include "coordinator/engine/system_prompt_warmer.h"
 #include "coordinator/engine/weight_key_monitor.h"
 #include "coordinator/generator/generator.h"
@@ -147,6 +148,7 @@ class Engine final : public Generator, private DeviceObserver {
   SliceServer slice_server_;
   SystemPromptWarmer warmer_{options_.system_prompt, options_.memory_plan, options_.codec,
                              sessions_};
+  StallProbe probe_{options_.codec, sessions_};
   GeneratorCounters counters_;
   Duration decode_pass_time_{};
   Duration row_time_{};

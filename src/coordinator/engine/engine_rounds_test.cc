@@ -158,6 +158,22 @@ TEST_F(EngineRoundsTest, PausesWhileEveryDeviceLies) {
   ExpectReferenceAnswers();
 }
 
+TEST_F(EngineRoundsTest, StaysPausedWithoutJobsUntilAPassSucceeds) {
+  StartStation();
+  for (uint32_t slot = 0; slot < kDeviceCount; ++slot)
+    SetLie(slot, testing::LieMode::kRandomInRange);
+  StartJob(0, "job", MakePrompt(1, 20), 10);
+  const GeneratorStatus& status = engines_[0]->status;
+  WaitUntil([&] { return !status.pause_reason.empty(); });
+  engines_[0]->engine.StopJob("job");
+  EXPECT_FALSE(scheduler_.RunUntil([&] { return status.pause_reason.empty(); }, seconds(30)));
+
+  for (uint32_t slot = 0; slot < kDeviceCount; ++slot) SetLie(slot, testing::LieMode::kNone);
+  WaitUntil([&] { return status.pause_reason.empty(); });
+  EXPECT_EQ(status.running_job_count, 0);
+  EXPECT_EQ(status.counters.generated_tokens, 0);
+}
+
 TEST_F(EngineRoundsTest, OnlyAHigherGenerationEndsAnExclusion) {
   records_[3].is_excluded = true;
   records_[4].generation = 1;

@@ -230,6 +230,7 @@ void PromiseChecker::CheckCacheIsolation(size_t index, uint32_t cached_token_cou
 void PromiseChecker::CheckEngineStatus(uint32_t coordinator_id,
                                        const coordinator::GeneratorStatus& status) {
   for (const coordinator::JobProgress& job : status.prefilling_jobs) {
+    if (job.request_id == coordinator::kStallProbeRequestId) continue;
     RequestHistory& request = requests_[jobs_.at({coordinator_id, job.request_id}).request_index];
     request.is_waiting_for_turn = !job.has_turn;
     if (job.total_token_count == request.expected.spec.prompt.size()) {

@@ -17,7 +17,6 @@
 namespace codedlm::testing {
 
 inline constexpr uint32_t kSimulatedCoordinatorCount = 3;
-inline constexpr Duration kSimulatedRefusalTimeout = std::chrono::seconds(12);
 // Computation takes no virtual time, so a prefill is much faster than on real boards.
 inline constexpr Duration kSimulatedPrefillTokenTime = std::chrono::milliseconds(15);
 
@@ -126,6 +125,7 @@ struct Scenario {
   bool has_shared_cache_memory = false;
   uint32_t device_block_count = 0;  // What a device's memory holds.
   uint32_t max_jobs_per_owner = 0;
+  Duration refusal_timeout = std::chrono::seconds(12);
   coordinator::EngineTuning tuning;
   Duration max_task_delay{};
   NetworkOptions network;

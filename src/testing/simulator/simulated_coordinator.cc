@@ -127,7 +127,7 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
             .namer = coordinator::BlockNamer(engine_options.shared_prefixes),
             .damage = damage_,
             .max_jobs_per_owner = environment_.max_jobs_per_owner,
-            .refusal_timeout = kSimulatedRefusalTimeout,
+            .refusal_timeout = environment_.refusal_timeout,
             .max_prefill_token_time = kSimulatedPrefillTokenTime};
   }
 

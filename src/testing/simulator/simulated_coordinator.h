@@ -31,6 +31,7 @@ struct CoordinatorEnvironment {
   coordinator::RemediationController::Options remediation;  // Except the engine's k.
   bool can_reencode = false;  // Otherwise an engine sends its hello without waiting for the store.
   uint32_t max_jobs_per_owner = 0;
+  Duration refusal_timeout{};
   Duration max_task_delay{};
 };
 

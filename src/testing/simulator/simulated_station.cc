@@ -101,11 +101,12 @@ CoordinatorEnvironment SimulatedStation::MakeEnvironment() {
           .remediation = {.code = scenario_.code,
                           .board_failure_timeout =
                               scenario_.board_failure_timeout.value_or(std::chrono::hours(1)),
-                          .refusal_timeout = kSimulatedRefusalTimeout,
+                          .refusal_timeout = scenario_.refusal_timeout,
                           .get_code_limits = [limits] { return limits; },
                           .plan_takeover = std::bind_front(&SimulatedStation::PlanTakeover, this)},
           .can_reencode = scenario_.board_failure_timeout.has_value(),
           .max_jobs_per_owner = scenario_.max_jobs_per_owner,
+          .refusal_timeout = scenario_.refusal_timeout,
           .max_task_delay = scenario_.max_task_delay};
 }
 

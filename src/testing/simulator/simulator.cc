@@ -22,6 +22,8 @@ constexpr Duration kCompletionTimeout = 60s;
 // After the refusal timeout, how long a refusal may take. The clock of a request stops while it
 // changes its owner, looks for cached blocks, or recomputes lost ones.
 constexpr Duration kRefusalMargin = 30s;
+// Each coordinator may get the requests once, and keep them for 4 s, before all are paused.
+constexpr Duration kPauseReportTimeout = 20s;
 constexpr Duration kPollPeriod = 100ms;
 
 model::ModelConfig MakeModelConfig(uint32_t weight_bits, uint32_t arithmetic_version) {
@@ -122,6 +124,7 @@ class Simulation {
     station_.GetCoordinator(inspected_id_).PostCall([this](SimulatedCoordinator::Api& api) {
       const coordinator::StationStatus status = api.log.GetStationStatus();
       checker_.CheckExclusions(status);
+      is_pause_reported_ = !status.pause_reason.empty();
       RecordRemediation(status, api.log.GetAdmissions());
       station_.InstallSpares(api.log.GetAdmissions());
       if (is_healed_) station_.ReplaceExcludedBoards(status.slots);
@@ -176,12 +179,22 @@ class Simulation {
         const bool may_wait = scenario_.CanQueue() || checker_.IsWaitingForTurn(index);
         if (has_any_advanced && may_wait) progress_times[index] = now;
         if (!clients_[index].IsFinished() &&
-            now - progress_times[index] > kSimulatedRefusalTimeout + kRefusalMargin) {
+            now - progress_times[index] > scenario_.refusal_timeout + kRefusalMargin) {
           checker_.ReportViolation(
               "P4", fmt::format("request {} got no new position and no refusal", index));
         }
       }
+      CheckPauseReport(now - std::ranges::max(progress_times));
     }
+  }
+
+  // Devices that lie only in attention stall single requests, and an owner without them is ready.
+  void CheckPauseReport(Duration stall_time) {
+    const bool is_attention_fault = std::ranges::any_of(scenario_.faults, [](const Fault& fault) {
+      return fault.kind == FaultKind::kLie && fault.config.lie.scope == LieScope::kAttention;
+    });
+    if (stall_time > kPauseReportTimeout && !is_pause_reported_ && !is_attention_fault)
+      checker_.ReportViolation("P4", "no request advances, and the station reports no pause");
   }
 
   void AddClient(size_t request_index, ClientKind kind, Duration delay) {
@@ -206,7 +219,7 @@ class Simulation {
       RequireProgressOrRefusal();
     } else {
       WaitUntil(
-          scheduler_.DrawDuration({kActivePeriod, kActivePeriod + kSimulatedRefusalTimeout + 5s}),
+          scheduler_.DrawDuration({kActivePeriod, kActivePeriod + scenario_.refusal_timeout + 5s}),
           is_finished);
     }
   }
@@ -348,7 +361,8 @@ class Simulation {
   SimulatedStation station_;
   uint32_t inspected_id_ = 0;
   bool is_healed_ = false;
-  EventCounts engine_counts_;  // At the time of healing.
+  bool is_pause_reported_ = false;  // By the replica that was inspected last.
+  EventCounts engine_counts_;       // At the time of healing.
   EventCounts remediation_counts_;
   std::array<bool, kSimulatedCoordinatorCount> has_configured_code_{};  // By replica.
 };

@@ -80,6 +80,22 @@ TEST_F(SimulatorTest, LongOutageEndsInRefusal) {
   RunProfile(Profile::kLongOutage, {"paused requests", "refused requests"});
 }
 
+// The stalled requests move from owner to owner, which must not leave an idle one ready.
+TEST_F(SimulatorTest, LongOutageIsReportedAsAPause) {
+  for (uint64_t index = 0; index < std::max<uint64_t>(kSeedsPerProfile / 16, 2); ++index) {
+    Scenario scenario =
+        GenerateScenario(index * kProfileCount + static_cast<uint64_t>(Profile::kLongOutage));
+    scenario.refusal_timeout = 30s;
+    // Without a correct share, no liar is excluded, and every device stays ready.
+    if (index % 2 == 0) {
+      scenario.faults = {{.kind = FaultKind::kLie,
+                          .targets = NodeMask{scenario.code.GetAllSlots()} << GetDeviceNode(0),
+                          .config = {.lie = {.mode = LieMode::kRandomInRange, .probability = 1}}}};
+    }
+    EXPECT_EQ(simulator_.RunScenario(scenario).violation, "") << DescribeScenario(scenario);
+  }
+}
+
 // In the middle of a prompt, all devices start to lie or to reboot. Its blocks are then lost, or
 // its passes never end, although some rounds succeed and no owner needs to report a lasting pause.
 TEST_F(SimulatorTest, PromptThatIsComputedAndLostRepeatedlyIsRefused) {
