@@ -317,7 +317,7 @@ void Engine::CountChunk(Session& session, uint32_t row_count) {
   counters_.prefilled_tokens += new_prompt_count;
   session.computed_prompt_count += new_prompt_count;
   session.pass_row_count += row_count;
-  if (!session.IsDecoding()) sessions_.RecordPrefill(row_count);
+  if (!session.IsDecoding()) sessions_.RecordPrefill(session, row_count);
   if (end > session.furthest_position) {
     session.furthest_position = end;
     session.cache_failure_count = 0;

@@ -51,6 +51,27 @@ TEST_F(EngineAdmissionTest, StartedAnswerIsRecomputedBeforePromptsAndAtFullRate)
   ExpectReferenceAnswers();
 }
 
+TEST_F(EngineAdmissionTest, ShortPromptOvertakesARecomputation) {
+  StartStation();
+  StartInterruptedJob("interrupted", 1500, 3);
+  WaitUntil([&] { return !engines_[0]->engine.GetCache().GetBlocks().empty(); });
+  StartJob(0, "short", MakePrompt(2, 20), 1);
+  WaitForTokens("short", 1);
+  EXPECT_EQ(answers_["interrupted"].size(), 3);
+  ExpectReferenceAnswers();
+}
+
+TEST_F(EngineAdmissionTest, ShortPromptsDoNotStarveARecomputation) {
+  StartStation();
+  StartInterruptedJob("interrupted", 1000, 3);
+  for (int index = 0; index < 60; ++index)
+    StartJob(0, fmt::format("short{}", index), MakePrompt(index, 60), 1);
+  WaitForTokens("interrupted", 4);
+  EXPECT_THAT(answers_["short20"], ::testing::SizeIs(1));
+  EXPECT_THAT(answers_["short59"], IsEmpty());
+  ExpectReferenceAnswers();
+}
+
 TEST_F(EngineAdmissionTest, StartedAnswerIsAdmittedBeforeWaitingPrompts) {
   block_capacity_ = 3 * CountReservedBlocks(130);
   StartStation();

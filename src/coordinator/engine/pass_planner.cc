@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/bytes.h"
+#include "coordinator/engine/recomputation_order.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -26,6 +27,14 @@ bool IsAnswer(const SessionSnapshot& session) {
 // Its client has already waited for an unknown time.
 bool IsArrival(const SessionSnapshot& answer) {
   return answer.last_token_time == answer.admission_time && !answer.has_had_answer_pass;
+}
+
+// Takeovers go first, then short prompts, then longer recomputations, and then the other prompts.
+std::pair<int, uint64_t> GetPromptOrder(const SessionSnapshot& session) {
+  if (session.answer_token_count == 0)
+    return {session.overtakes_recomputations ? 1 : 3, session.prompt_rank};
+  return {session.pending_row_count <= RecomputationOrder::kMaxTakeoverRowCount ? 0 : 2,
+          session.pending_row_count};
 }
 
 uint32_t CountRidingRows(const EngineSnapshot& snapshot, const SessionSnapshot& prompt,
@@ -51,11 +60,8 @@ PassPlan PlanPasses(const EngineSnapshot& snapshot) {
     if (sessions[index].is_runnable)
       (IsAnswer(sessions[index]) ? plan.answers : plan.prompts).push_back(index);
   }
-  std::ranges::stable_sort(plan.prompts, {}, [&](size_t index) {
-    const SessionSnapshot& session = sessions[index];
-    return session.answer_token_count > 0 ? std::pair<int, uint64_t>(0, session.pending_row_count)
-                                          : std::pair(1, session.prompt_rank);
-  });
+  std::ranges::stable_sort(plan.prompts, {},
+                           [&](size_t index) { return GetPromptOrder(sessions[index]); });
   // The progress clock of a decoding session runs while it waits, so those sessions take turns.
   std::ranges::stable_sort(plan.answers, {},
                            [&](size_t index) { return sessions[index].last_token_time; });

@@ -17,6 +17,7 @@ struct SessionSnapshot {
   uint32_t answer_token_count = 0;
   // Prompts are computed in ascending order of this.
   uint64_t prompt_rank = 0;
+  bool overtakes_recomputations = false;  // See RecomputationOrder.
   TimePoint admission_time;
   // When this owner computed its last token; admission_time until then.
   TimePoint last_token_time;

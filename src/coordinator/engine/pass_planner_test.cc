@@ -39,6 +39,13 @@ TEST_F(PassPlannerTest, OrdersPromptsByRankAfterSessionsThatLostTheirCache) {
   EXPECT_EQ(GetPlan().prompt_row_count, 64);
 }
 
+TEST_F(PassPlannerTest, ShortPromptOvertakesALongRecomputationButNoTakeover) {
+  AddAnswer().pending_row_count = 129;
+  AddPrompt(20).overtakes_recomputations = true;
+  AddAnswer().pending_row_count = 128;
+  EXPECT_THAT(GetPlan().prompts, ElementsAre(2, 1, 0));
+}
+
 TEST_F(PassPlannerTest, PromptRowsFillAnAnswerPassUpToItsTargetTime) {
   AddPrompt(300);
   EXPECT_EQ(GetPlan().riding_row_count, 0);

@@ -128,8 +128,14 @@ bool SessionTable::TouchCachedPrompt(const InferenceJob& job) {
 std::vector<bool> SessionTable::PrepareSessions() {
   AdmitWaitingSessions();
   std::vector<bool> is_runnable;
-  for (const auto& session : admitted_)
+  uint64_t backlog_row_count = 0;
+  for (const auto& session : admitted_) {
     is_runnable.push_back(!session->is_in_pass && PrepareSession(session));
+    const uint32_t row_count = session->sequence->GetPendingCount();
+    if (session->CountAnswerTokens() > 0 && row_count > RecomputationOrder::kMaxTakeoverRowCount)
+      backlog_row_count += row_count;
+  }
+  recomputation_order_.SetBacklog(backlog_row_count);
   return is_runnable;
 }
 
@@ -140,12 +146,14 @@ std::vector<SessionSnapshot> SessionTable::MakeSnapshots() const {
     // A short or mostly cached prompt overtakes a long one, but only until the long one has waited
     // for its own length. A prompt whose prefix other sessions wait for counts as empty.
     const uint32_t length = session->awaited_tick_count > 0 ? 0 : pending_count;
-    snapshots.push_back({.pending_row_count = pending_count,
-                         .answer_token_count = session->CountAnswerTokens(),
-                         .prompt_rank = session->admission_prefill_count + length,
-                         .admission_time = session->admission_time,
-                         .last_token_time = session->last_token_time,
-                         .has_had_answer_pass = session->has_had_answer_pass});
+    snapshots.push_back(
+        {.pending_row_count = pending_count,
+         .answer_token_count = session->CountAnswerTokens(),
+         .prompt_rank = session->admission_prefill_count + length,
+         .overtakes_recomputations = recomputation_order_.MayOvertake(pending_count),
+         .admission_time = session->admission_time,
+         .last_token_time = session->last_token_time,
+         .has_had_answer_pass = session->has_had_answer_pass});
   }
   return snapshots;
 }

@@ -12,6 +12,7 @@
 #include "coordinator/cache/standby_store.h"
 #include "coordinator/cache/tail_store.h"
 #include "coordinator/engine/pass_planner.h"
+#include "coordinator/engine/recomputation_order.h"
 #include "coordinator/engine/session.h"
 
 namespace codedlm::coordinator {
@@ -57,7 +58,10 @@ class SessionTable {
   std::vector<JobProgress> ListPrefillingJobs() const;
   std::set<std::string> ListStaleStandbyRequests() const;
   // Advances the clock by which prompts are ranked.
-  void RecordPrefill(uint32_t token_count) { prefill_count_ += token_count; }
+  void RecordPrefill(const Session& session, uint32_t row_count) {
+    prefill_count_ += row_count;
+    recomputation_order_.RecordRows(row_count, session.CountAnswerTokens() > 0);
+  }
 
  private:
   // Counts the answers that have moved here and have no new token yet, if the round trip is long.
@@ -86,6 +90,7 @@ class SessionTable {
   std::deque<std::shared_ptr<Session>> waiting_;  // Started answers first, then by age.
   SessionList admitted_;                          // In the order of admission.
   uint64_t prefill_count_ = 0;
+  RecomputationOrder recomputation_order_;
   size_t standby_turn_ = 0;  // Selects the session whose standby is updated first.
 };
 
