@@ -97,6 +97,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [token-masks](token-masks.md): enforcing JSON schemas
 - [permissive-masks](permissive-masks.md): masks that forbid no valid value, the check of the finished value, and limits of work
 - [structured-output](structured-output.md): replacing the masks with an outline, an opening and a validation
+- [responses-and-messages](responses-and-messages.md): two more APIs over the one request path
 - [tool-calls](tool-calls.md): tool calls and reasoning
 - [route-audit](route-audit.md): what a client can make each route cost
 - [client-failover](client-failover.md): a coordinator that is cut off, and a chat page without its coordinator

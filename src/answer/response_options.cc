@@ -6,6 +6,7 @@ namespace codedlm::answer {
 namespace {
 
 // Each option is one letter, so that other versions ignore the ones that they do not know.
+// request/api_dialect.cc appends the letters R and A.
 constexpr std::array<std::pair<char, bool ResponseOptions::*>, 9> kFlagLetters = {{
     {'c', &ResponseOptions::is_chat},
     {'s', &ResponseOptions::is_streamed},

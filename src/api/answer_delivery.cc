@@ -6,6 +6,7 @@
 #include "api/answer_serializer.h"
 #include "api/choice_formatter.h"
 #include "api/continuation.h"
+#include "api/dialect_formatter.h"
 #include "api/request_summary.h"
 #include "base/json_lines.h"
 #include "net/http/gated_responder.h"
@@ -75,6 +76,7 @@ class AnswerStream final : public SlicedWriter {
                const coordinator::SharedRequest& request, size_t streamed_token_count)
       : SlicedWriter(context, call, request),
         formatter_(model_->codec, *request_),
+        dialect_(DialectFormatter::Create(*model_, *request_)),
         first_token_index_(streamed_token_count),
         keep_alive_timer_(context.loop, kKeepAlivePeriod / 4, [this] { WriteKeepAlive(); }),
         subscription_(context.log.SubscribeToRequest(
@@ -92,18 +94,52 @@ class AnswerStream final : public SlicedWriter {
       WriteChunkPart({});
     } else if (!continuation_update_.empty()) {
       WriteText(std::exchange(continuation_update_, {}));
+    } else if (dialect_) {
+      return WriteNextEvents() || WriteChangedState();
     } else if (index < std::min(first_token_index_, committed_token_count_)) {
       formatter_.SkipTokens(*request_, index + 1);
     } else if (index < committed_token_count_) {
       StartChunk(index + 1);
     } else if (is_finished_) {
       WriteOutcome();
-    } else if (pause_reason_ != written_pause_reason_ || HasNewProgress()) {
-      WriteStateComment();
     } else {
-      return false;
+      return WriteChangedState();
     }
     return true;
+  }
+
+  bool WriteChangedState() {
+    if (pause_reason_ == written_pause_reason_ && !HasNewProgress()) return false;
+    WriteStateComment();
+    return true;
+  }
+
+  // Handles the start, one token or the outcome. Returns false if it must wait for a token.
+  bool WriteNextEvents() {
+    const bool has_token = dialect_->GetTokenCount() < committed_token_count_;
+    const bool is_end = !has_token && is_finished_;
+    if (has_token) dialect_->AddNextToken(*request_);
+    if (is_end) {
+      RecordDeliveryOnReceipt(context_, user_, *responder_, *request_);
+      dialect_->AddOutcome(*request_);
+    }
+    for (const Json& event : dialect_->TakeEvents()) {
+      if (++event_count_ > first_token_index_) WriteEvent(event);
+    }
+    if (!is_end) return has_token;
+    if (event_count_ <= first_token_index_) {
+      WriteEvent(FormatErrorEvent(FindOutcomeError(*request_).value_or(
+          ApiError{400, "invalid_request",
+                   fmt::format("Last-Event-ID is {}, but the stream has ended with event {}",
+                               first_token_index_, event_count_)})));
+    }
+    responder_->FinishStream();
+    return true;
+  }
+
+  void WriteEvent(const Json& event) {
+    WriteText(fmt::format("id: {}\nevent: {}\ndata: {}\n\n", event_count_,
+                          event["type"].get<std::string>(), FormatJson(event)));
   }
 
   void OnUpdate(const coordinator::RequestUpdate& update) {
@@ -174,7 +210,7 @@ class AnswerStream final : public SlicedWriter {
   }
 
   void WriteStateComment() {
-    if (comment_count_ >= kMaxConsecutiveCommentCount && !serializer_ &&
+    if (comment_count_ >= kMaxConsecutiveCommentCount && !serializer_ && !dialect_ &&
         formatter_.GetTokenCount() >= first_token_index_) {
       WriteData(FormatJson(FormatEmptyChunk(*model_, *request_)));
     }
@@ -208,7 +244,9 @@ class AnswerStream final : public SlicedWriter {
   }
 
   ChoiceFormatter formatter_;  // Gets the tokens of this and of earlier connections.
-  const size_t first_token_index_;
+  const std::unique_ptr<DialectFormatter> dialect_;  // If set, it replaces `formatter_`.
+  const size_t first_token_index_;                   // With `dialect_`, the index of an event.
+  size_t event_count_ = 0;  // Of `dialect_`, including those of earlier connections.
   // As of the last update. Between updates, the record can hold a part of a revision.
   size_t committed_token_count_ = 0;
   bool is_finished_ = false;
@@ -272,6 +310,8 @@ class WholeAnswerCall final : public SlicedWriter {
     FormatOnWorker<AnswerSerializer>(
         context_, user_, responder_, request_,
         [model = model_](const coordinator::RequestRecord& record) {
+          if (const auto dialect = DialectFormatter::Create(*model, record))
+            return AnswerSerializer(dialect->FormatWholeAnswer(record));
           return AnswerSerializer(FormatCompletion(*model, record));
         },
         guard_.WrapCallback([this](AnswerSerializer answer) { StartAnswer(std::move(answer)); }));

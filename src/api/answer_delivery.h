@@ -11,7 +11,8 @@
 namespace codedlm::api {
 
 // Sends the answer as server-sent events, one per token, starting after `streamed_token_count`
-// tokens, for which it waits if necessary. A slow client reads from the record at its own pace.
+// tokens, for which it waits if necessary. With HasNumberedEvents, that count is one of events. A
+// slow client reads from the record at its own pace.
 void StreamAnswer(ApiContext& context, const RouteCall& call,
                   const coordinator::SharedRequest& request, size_t streamed_token_count);
 

@@ -16,6 +16,8 @@ class AnswerSerializer {
  public:
   // `body` has one choice, from ChoiceFormatter.
   explicit AnswerSerializer(Json body);
+  // For a body that is already serialized.
+  explicit AnswerSerializer(std::string text) : head_(std::move(text)) {}
 
   bool IsFinished() const { return head_.empty() && array_names_.empty(); }
   // The first part has all but the log probabilities. `record` is the one that `body` describes.

@@ -10,16 +10,17 @@
 namespace codedlm::api {
 namespace {
 
-// Clients append OpenAI's paths to a base URL that users write with or without "/v1" and a final
+// Clients append an SDK's paths to a base URL that users write with or without "/v1" and a final
 // "/".
 std::string NormalizePath(const std::string& path) {
   std::string_view rest = path;
   while (rest.starts_with("//") || rest.starts_with("/v1/"))
     rest.remove_prefix(rest[1] == '/' ? 1 : 3);
   if (rest.ends_with('/')) rest.remove_suffix(1);
-  const bool is_openai_path = rest == "/chat/completions" || rest == "/completions" ||
-                              rest == "/models" || rest.starts_with("/models/");
-  return is_openai_path ? fmt::format("/v1{}", rest) : path;
+  const bool is_sdk_path = rest == "/chat/completions" || rest == "/completions" ||
+                           rest == "/models" || rest.starts_with("/models/") ||
+                           rest.starts_with("/responses") || rest.starts_with("/messages");
+  return is_sdk_path ? fmt::format("/v1{}", rest) : path;
 }
 
 net::HttpResponse MakePreflightResponse(const net::HttpRequest& request) {
@@ -45,6 +46,7 @@ net::HttpResponse MakeUnroutedResponse(const net::HttpRequest& request,
 std::string_view GetBearerToken(const net::HttpRequest& request) {
   constexpr std::string_view kScheme = "Bearer ";
   const std::string_view value = net::GetHeader(request.headers, "authorization");
+  if (value.empty()) return net::GetHeader(request.headers, "x-api-key");
   return boost::algorithm::istarts_with(value, kScheme) ? value.substr(kScheme.size()) : "";
 }
 
@@ -56,12 +58,14 @@ ApiHandler::ApiHandler(EventLoop& loop, TaskRunner& worker, coordinator::Request
   };
   AddRequestRoutes(context_, routes_);
   AddContinuationRoutes(context_, routes_);
+  AddTokenRoutes(context_, routes_);
   AddStationRoutes(context_, routes_);
   AddKeyRoutes(context_, routes_);
   AddOperationRoutes(context_, routes_);
   AddFleetRoutes(context_, routes_);
   AddMaintenanceRoutes(context_, routes_);
   AddPageRoutes(context_, routes_);
+  AddOpenApiRoute(routes_);
 }
 
 void ApiHandler::CheckHeaders(const net::HttpRequest& request, bool has_body,

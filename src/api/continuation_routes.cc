@@ -66,7 +66,7 @@ class ContinuationRoute {
     coordinator::RequestSpec& spec = continuation.spec;
     CODEDLM_RETURN_IF_ERROR(CheckContinuedRequest(spec, *model));
     const std::optional<size_t> offset = ReadLastEventId(call.request);
-    if (!offset || *offset > spec.parameters.max_token_count) {
+    if (!offset || (*offset > spec.parameters.max_token_count && !HasNumberedEvents(spec))) {
       return MakeError(StatusCode::kInvalidArgument,
                        "Last-Event-ID must be an integer from 0 to {}",
                        spec.parameters.max_token_count);
@@ -74,7 +74,7 @@ class ContinuationRoute {
     spec.user = call.user;
     // Another user's request with this id, and so any other content, is a conflict.
     spec.body_digest = Hasher().AddText("continuation by ").AddText(call.user).FinishDigest();
-    if (spec.parameters.IsValidated()) spec.min_cluster_version = coordinator::kClusterVersion5;
+    SetMinClusterVersion(spec);
     if (RejectRevokedKey(context_, call)) return {};
     context_.log.SubmitRequest(
         std::move(spec), "",

@@ -35,11 +35,18 @@ ApiError ConvertToApiError(const Status& error) {
 }
 
 Json FormatError(const ApiError& error) {
-  return {{"error",
+  return {{"type", "error"},
+          {"error",
            {{"message", error.message},
             {"type", GetErrorType(error.http_status)},
             {"param", FormatOptional(error.parameter)},
             {"code", error.code}}}};
+}
+
+Json FormatErrorEvent(const ApiError& error) {
+  Json event = FormatError(error);
+  for (const char* key : {"code", "message", "param"}) event[key] = event["error"][key];
+  return event;
 }
 
 net::HttpResponse MakeJsonResponse(const Json& body, unsigned status) {
@@ -58,6 +65,12 @@ net::HttpResponse MakeErrorResponse(const ApiError& error) {
 
 net::HttpResponse MakeErrorResponse(const Status& error) {
   return MakeErrorResponse(ConvertToApiError(error));
+}
+
+net::HttpResponse MakeValidationResponse(const Status& error) {
+  if (error.GetCode() != StatusCode::kResourceExhausted) return MakeErrorResponse(error);
+  return MakeErrorResponse(
+      {400, "context_length_exceeded", error.GetMessage(), GetParameterName(error)});
 }
 
 }  // namespace codedlm::api

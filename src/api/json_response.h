@@ -19,12 +19,17 @@ struct ApiError {
 // Selects the HTTP status and the code from the status code of `error`.
 ApiError ConvertToApiError(const Status& error);
 
-// Returns OpenAI's error object: {"error": {"message", "type", "param", "code"}}.
+// Returns {"type": "error", "error": {"message", "type", "param", "code"}}, which clients of both
+// OpenAI and Anthropic read.
 Json FormatError(const ApiError& error);
+// As FormatError, with the members also at the top level, where the Responses API's event has them.
+Json FormatErrorEvent(const ApiError& error);
 
 net::HttpResponse MakeJsonResponse(const Json& body, unsigned status = 200);
 net::HttpResponse MakeErrorResponse(const ApiError& error);
 net::HttpResponse MakeErrorResponse(const Status& error);
+// A request that is too long for the model or the station is not worth retrying, unlike a 429.
+net::HttpResponse MakeValidationResponse(const Status& error);
 
 template <typename T>
 Json FormatOptional(const std::optional<T>& value) {

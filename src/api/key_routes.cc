@@ -43,7 +43,9 @@ std::function<std::string(int64_t)> MakeKeyDeriver(const net::HttpHeaders& heade
   std::string nonce(net::GetHeader(headers, kKeyNonceHeader));
   if (nonce.empty()) nonce = net::GetHeader(headers, "idempotency-key");
   if (nonce.empty()) nonce = GenerateUserKey();
-  const std::array parts = {std::string(net::GetHeader(headers, "authorization")), nonce, user};
+  const char* key_header =
+      net::GetHeader(headers, "authorization").empty() ? "x-api-key" : "authorization";
+  const std::array parts = {std::string(net::GetHeader(headers, key_header)), nonce, user};
   return [parts](int64_t created_unix_seconds) {
     Hasher hasher;
     for (const std::string& part : parts) hasher.AddInteger(part.size()).AddText(part);

@@ -9,6 +9,7 @@
 #include "api/route.h"
 #include "base/parameter_error.h"
 #include "base/random.h"
+#include "request/api_dialect.h"
 #include "schema/exact_json.h"
 
 namespace codedlm::api {
@@ -22,6 +23,12 @@ uint64_t DrawSeed() {
   FillSecureRandom(bytes);
   return std::bit_cast<uint64_t>(bytes) >> 11;
 }
+
+// The format of one route's bodies.
+struct BodyFormat {
+  request::RequestKind kind = request::RequestKind::kChat;
+  request::ApiDialect dialect = request::ApiDialect::kCompletions;
+};
 
 struct ParsedRequest {
   coordinator::RequestSpec spec;
@@ -58,9 +65,16 @@ struct BodyDigests {
 };
 
 // Schemas and tools keep all digits of a number, whereas ComputeBodyDigest reads it as a double.
-std::optional<BodyDigests> ComputeBodyDigests(const std::string& body) {
-  const std::optional<Digest> former = ComputeBodyDigest(body);
+std::optional<BodyDigests> ComputeBodyDigests(const std::string& body,
+                                              request::ApiDialect dialect) {
+  std::optional<Digest> former = ComputeBodyDigest(body);
   if (!former) return std::nullopt;
+  // One body can be valid in two APIs, whose answers have different formats.
+  if (dialect != request::ApiDialect::kCompletions)
+    former = Hasher()
+                 .AddText(request::EncodeDialect(dialect))
+                 .AddText(FormatHex(*former))
+                 .FinishDigest();
   const std::string quoted_body = QuoteLongNumbers(body);
   if (quoted_body == body) return BodyDigests{*former, *former};
   // With `former`, a quoted number differs from a string of the same digits.
@@ -76,20 +90,23 @@ std::string ComputeCachePartition(const net::HttpRequest& request, const std::st
   return FormatHex(ComputeDigest(ViewBytes(digests)));
 }
 
-Result<ParsedRequest> ParseRequest(const RouteCall& call, const text::TextCodec& codec,
+Result<ParsedRequest> ParseRequest(const RouteCall& call, request::ApiDialect dialect,
+                                   const text::TextCodec& codec,
                                    const request::RequestParserOptions& options) {
-  CODEDLM_ASSIGN_OR_RETURN(request::CompletionRequest request,
-                           request::ParseCompletionRequest(call.request.body, codec, options));
+  CODEDLM_ASSIGN_OR_RETURN(
+      request::CompletionRequest request,
+      request::ParseDialectRequest(dialect, call.request.body, codec, options));
   coordinator::RequestSpec spec{
       .user = call.user,
       .cache_partition = ComputeCachePartition(call.request, request.end_user),
       .prompt = std::move(request.prompt_tokens),
       .parameters = std::move(request.parameters),
-      .api_options = answer::EncodeResponseOptions(request.response),
+      .api_options =
+          answer::EncodeResponseOptions(request.response) + request::EncodeDialect(dialect),
       // The client of such a call learns the request's id only with the answer.
       .is_bound_to_connection = !request.response.is_streamed &&
                                 net::GetHeader(call.request.headers, "idempotency-key").empty()};
-  if (spec.parameters.IsValidated()) spec.min_cluster_version = coordinator::kClusterVersion5;
+  SetMinClusterVersion(spec);
   return ParsedRequest{std::move(spec), request.has_flexible_limit};
 }
 
@@ -111,19 +128,12 @@ Status FitToMemory(const coordinator::ServedModel& model, ParsedRequest& request
   return check_fit(limit);
 }
 
-// A request that is too long for the model or the station is not worth retrying, unlike a 429.
-net::HttpResponse MakeValidationResponse(const Status& error) {
-  if (error.GetCode() != StatusCode::kResourceExhausted) return MakeErrorResponse(error);
-  return MakeErrorResponse(
-      {400, "context_length_exceeded", error.GetMessage(), GetParameterName(error)});
-}
-
 Result<size_t> ParseLastEventId(const net::HttpRequest& request,
                                 const coordinator::RequestRecord& record) {
   const size_t token_count = record.answer.size();
   const std::string_view text = net::GetHeader(request.headers, "last-event-id");
   const std::optional<size_t> value = ReadLastEventId(request);
-  if (value && *value <= token_count) return *value;
+  if (value && (*value <= token_count || HasNumberedEvents(record.spec))) return *value;
   // After a disk's rollback, the client can have tokens that are still being computed again.
   if (value && !record.IsFinished() && *value <= record.spec.parameters.max_token_count) {
     return MakeError(StatusCode::kUnavailable,
@@ -168,12 +178,12 @@ class RequestRoutes {
  public:
   explicit RequestRoutes(ApiContext& context) : context_(context) {}
 
-  void CreateCompletion(RouteCall call, request::RequestKind kind) {
+  void CreateCompletion(RouteCall call, BodyFormat format) {
     if (net::GetHeader(call.request.headers, "idempotency-key").size() > kMaxIdempotencyKeySize) {
       return call.responder->SendResponse(MakeErrorResponse(MakeParameterError(
           "Idempotency-Key", fmt::format("exceeds {} bytes", kMaxIdempotencyKeySize))));
     }
-    const auto job = std::make_shared<ParseJob>(ParseJob{std::move(call), kind});
+    const auto job = std::make_shared<ParseJob>(ParseJob{std::move(call), format});
     context_.scheduler.RunOnWorker(job->call.user, [this, job] { return MakeParseTask(job); });
   }
 
@@ -213,7 +223,7 @@ class RequestRoutes {
 
   struct ParseJob {
     RouteCall call;
-    request::RequestKind kind;
+    BodyFormat format;
     std::optional<Result<ParsedRequest>> parsed;
     std::optional<BodyDigests> body_digests;  // Of a JSON object that is valid or has a key.
   };
@@ -226,8 +236,8 @@ class RequestRoutes {
                 [job, model, system_prompt = context_.options.config.system_prompt,
                  defaults = context_.options.config.request_defaults,
                  prefixes = context_.options.config.shared_prefixes](size_t) {
-                  job->parsed = ParseRequest(job->call, model->codec,
-                                             {.kind = job->kind,
+                  job->parsed = ParseRequest(job->call, job->format.dialect, model->codec,
+                                             {.kind = job->format.kind,
                                               .default_seed = DrawSeed(),
                                               .system_prompt = system_prompt,
                                               .request_defaults = defaults,
@@ -235,7 +245,8 @@ class RequestRoutes {
                   // A refused body may be large, so it is parsed only to find an earlier request.
                   if (job->parsed->IsOk() ||
                       !net::GetHeader(job->call.request.headers, "idempotency-key").empty()) {
-                    job->body_digests = ComputeBodyDigests(job->call.request.body);
+                    job->body_digests =
+                        ComputeBodyDigests(job->call.request.body, job->format.dialect);
                   }
                 },
             .on_done =
@@ -244,7 +255,7 @@ class RequestRoutes {
                     std::string().swap(job->call.request.body);
                     job->call.request.body_reservation.reset();
                   }
-                  SubmitRequest(std::move(job->call), job->kind, *model, *std::move(job->parsed),
+                  SubmitRequest(std::move(job->call), job->format, *model, *std::move(job->parsed),
                                 job->body_digests);
                 }};
   }
@@ -270,13 +281,13 @@ class RequestRoutes {
   }
 
   // The model has changed between the tokenization of a request and its commit.
-  void RepeatCompletion(const RouteCall& call, request::RequestKind kind,
-                        const Digest& former_digest, const Status& error) {
+  void RepeatCompletion(const RouteCall& call, BodyFormat format, const Digest& former_digest,
+                        const Status& error) {
     const coordinator::SharedModel model = context_.options.models->GetCurrentModel();
     if (call.request.body.empty() || !model || model->digest == former_digest) {
       return SendModelError(call, error.GetMessage());
     }
-    CreateCompletion(call, kind);
+    CreateCompletion(call, format);
   }
 
   // The body may have been valid for the model, the limits or the version that acknowledged it.
@@ -298,9 +309,8 @@ class RequestRoutes {
   }
 
   // `call` has its body only during a model change.
-  void SubmitRequest(RouteCall call, request::RequestKind kind,
-                     const coordinator::ServedModel& model, Result<ParsedRequest> parsed,
-                     const std::optional<BodyDigests>& digests) {
+  void SubmitRequest(RouteCall call, BodyFormat format, const coordinator::ServedModel& model,
+                     Result<ParsedRequest> parsed, const std::optional<BodyDigests>& digests) {
     Status status = parsed.IsOk() ? FitToMemory(model, *parsed) : parsed.GetStatus();
     if (status.IsOk()) status = CheckNewStreamOffset(call.request, parsed->spec);
     if (!status.IsOk()) return RejectUnlessRepeated(call, digests, status);
@@ -313,12 +323,12 @@ class RequestRoutes {
     context_.log.SubmitRequest(
         std::move(parsed->spec),
         std::string(net::GetHeader(call.request.headers, "idempotency-key")),
-        guard_.WrapCallback([this, call, kind, digest = model.digest](
+        guard_.WrapCallback([this, call, format, digest = model.digest](
                                 const Result<coordinator::SharedRequest>& request) {
           if (RejectRevokedKey(context_, call)) return;
           if (request.IsOk()) return DeliverAnswer(call, *request);
           if (request.GetStatus().GetCode() == StatusCode::kNotFound) {
-            return RepeatCompletion(call, kind, digest, request.GetStatus());
+            return RepeatCompletion(call, format, digest, request.GetStatus());
           }
           call.responder->SendResponse(MakeErrorResponse(request.GetStatus()));
         }));
@@ -390,6 +400,16 @@ std::optional<size_t> ReadLastEventId(const net::HttpRequest& request) {
                                                                      : std::nullopt;
 }
 
+bool HasNumberedEvents(const coordinator::RequestSpec& spec) {
+  return request::DecodeDialect(spec.api_options) != request::ApiDialect::kCompletions;
+}
+
+// Release 0.4.0 validates no answer, and would resume any stream as that of a completion.
+void SetMinClusterVersion(coordinator::RequestSpec& spec) {
+  if (spec.parameters.IsValidated() || HasNumberedEvents(spec))
+    spec.min_cluster_version = coordinator::kClusterVersion5;
+}
+
 bool RejectRevokedKey(const ApiContext& context, const RouteCall& call) {
   std::optional<net::HttpResponse> refusal = context.find_key_refusal(call.request);
   if (!refusal) return false;
@@ -399,17 +419,16 @@ bool RejectRevokedKey(const ApiContext& context, const RouteCall& call) {
 
 void AddRequestRoutes(ApiContext& context, std::vector<Route>& routes) {
   const auto requests = std::make_shared<RequestRoutes>(context);
-  routes.push_back({"POST", "/v1/completions", Access::kUser,
-                    [requests](RouteCall call) {
-                      requests->CreateCompletion(std::move(call),
-                                                 request::RequestKind::kCompletion);
-                    },
-                    kMaxBodyBytes});
-  routes.push_back({"POST", "/v1/chat/completions", Access::kUser,
-                    [requests](RouteCall call) {
-                      requests->CreateCompletion(std::move(call), request::RequestKind::kChat);
-                    },
-                    kMaxBodyBytes});
+  const auto add_submission_route = [&](std::string_view path, BodyFormat format) {
+    const auto submit = [requests, format](RouteCall call) {
+      requests->CreateCompletion(std::move(call), format);
+    };
+    routes.push_back({"POST", path, Access::kUser, submit, kMaxBodyBytes});
+  };
+  add_submission_route("/v1/completions", {.kind = request::RequestKind::kCompletion});
+  add_submission_route("/v1/chat/completions", {});
+  add_submission_route("/v1/responses", {.dialect = request::ApiDialect::kResponses});
+  add_submission_route("/v1/messages", {.dialect = request::ApiDialect::kMessages});
   routes.push_back({"GET", "/v1/requests", Access::kUser,
                     [requests](const RouteCall& call) { requests->ListRequests(call); }});
   routes.push_back({"GET", "/v1/requests/*", Access::kUser,

@@ -50,11 +50,17 @@ struct Route {
   bool works_without_store = false;
 };
 
-// Returns the API key of `request`, or an empty string.
+// Returns the API key of `request`, which may also be in `x-api-key`, or an empty string.
 std::string_view GetBearerToken(const net::HttpRequest& request);
 
 // Returns 0 without that header, and nullopt if it is no integer.
 std::optional<size_t> ReadLastEventId(const net::HttpRequest& request);
+
+// Whether the ids in the request's stream count its events instead of its tokens.
+bool HasNumberedEvents(const coordinator::RequestSpec& spec);
+
+// Sets the version that the other members of `spec` need.
+void SetMinClusterVersion(coordinator::RequestSpec& spec);
 
 // Applies find_key_refusal, and returns whether it has answered `call` with an error.
 bool RejectRevokedKey(const ApiContext& context, const RouteCall& call);
@@ -62,11 +68,14 @@ bool RejectRevokedKey(const ApiContext& context, const RouteCall& call);
 // Each function appends one group of routes. `context` must outlive them.
 void AddRequestRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddContinuationRoutes(ApiContext& context, std::vector<Route>& routes);
+void AddTokenRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddStationRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddKeyRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddOperationRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddFleetRoutes(const ApiContext& context, std::vector<Route>& routes);
 void AddMaintenanceRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddPageRoutes(const ApiContext& context, std::vector<Route>& routes);
+// Describes all of `routes`, also later ones, so `routes` must outlive the route.
+void AddOpenApiRoute(std::vector<Route>& routes);
 
 }  // namespace codedlm::api

@@ -32,6 +32,11 @@ bool HasFinishReason(const Json& chunk) {
   });
 }
 
+bool IsLastEvent(const StreamEvent& event, const Json& chunk) {
+  return event.data == kDoneEventData || chunk.contains("error") || event.type == "message_stop" ||
+         event.type == "response.completed" || event.type == "response.incomplete";
+}
+
 }  // namespace
 
 FailoverCall::FailoverCall(StationClient& client, net::HttpRequest request, FailoverOptions options)
@@ -208,7 +213,7 @@ Status FailoverCall::ReadEvents(const std::function<void(const StreamEvent&)>& o
       }
       CODEDLM_ASSIGN_OR_RETURN(const Json chunk,
                                ParseJsonObject(event.data == kDoneEventData ? "{}" : event.data));
-      if (event.data == kDoneEventData || chunk.contains("error")) {
+      if (IsLastEvent(event, chunk)) {
         std::for_each(held_events.begin(), held_events.end(), on_event);
         on_event(event);
         return {};

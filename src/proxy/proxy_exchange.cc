@@ -22,8 +22,10 @@ void RemoveConnectionHeaders(net::HttpHeaders& headers) {
 
 // A station also accepts a final slash.
 bool IsSubmission(const net::HttpRequest& request) {
-  return request.method == "POST" &&
-         (request.path.ends_with("/completions") || request.path.ends_with("/completions/"));
+  std::string_view path = request.path;
+  if (path.ends_with('/')) path.remove_suffix(1);
+  return request.method == "POST" && (path.ends_with("/completions") ||
+                                      path.ends_with("/responses") || path.ends_with("/messages"));
 }
 
 // No blank line follows a comment, because OpenAI's Python client would take it as an empty event.
@@ -115,7 +117,7 @@ void ProxyExchange::ForwardRequest(net::HttpRequest request) {
   const Status status =
       call.ReadStream([this](const client::StreamEvent& event) { WriteEvent(event); });
   if (!status.IsOk()) {
-    WriteEvent({.data = FormatJson(api::FormatError(
+    WriteEvent({.data = FormatJson(api::FormatErrorEvent(
                     {503, "stream_lost",
                      "the answer is incomplete, because the proxy cannot resume it: " +
                          status.GetMessage()})),

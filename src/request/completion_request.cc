@@ -32,18 +32,6 @@ constexpr std::array<std::string_view, 11> kDefaultableNames = {"temperature",
                                                                 "chat_template_kwargs",
                                                                 "tool_prompt"};
 
-// A completion may also have a prompt of token ids.
-Status CheckValueCount(std::string_view body, const text::TextCodec& codec, RequestKind kind) {
-  const size_t max_count =
-      text::kMaxRequestValueCount + (kind == RequestKind::kChat ? 0 : codec.GetContextLength());
-  const size_t value_count = text::CountJsonValues(body);
-  if (value_count <= max_count) return {};
-  return MakeError(StatusCode::kResourceExhausted,
-                   "the body has {} JSON values, but the limit is {}, and this model's maximum "
-                   "context length is {} tokens",
-                   value_count, max_count, codec.GetContextLength());
-}
-
 Result<std::vector<TokenId>> ReadPrompt(ParameterReader& reader, const text::TextCodec& codec) {
   const Json& value = reader.ReadValue("prompt");
   if (value.is_null()) return MakeParameterError("prompt", "is required");
@@ -162,6 +150,17 @@ Status ReadPromptAndFormat(ParameterReader& reader, const text::TextCodec& codec
 
 }  // namespace
 
+Status CheckValueCount(std::string_view body, const text::TextCodec& codec, RequestKind kind) {
+  const size_t max_count =
+      text::kMaxRequestValueCount + (kind == RequestKind::kChat ? 0 : codec.GetContextLength());
+  const size_t value_count = text::CountJsonValues(body);
+  if (value_count <= max_count) return {};
+  return MakeError(StatusCode::kResourceExhausted,
+                   "the body has {} JSON values, but the limit is {}, and this model's maximum "
+                   "context length is {} tokens",
+                   value_count, max_count, codec.GetContextLength());
+}
+
 Result<Json> MergeRequestDefaults(const text::TextCodec& codec, std::string_view request_defaults) {
   Json defaults = codec.GetSamplingDefaults();
   if (defaults.is_null()) defaults = Json::object();
@@ -211,7 +210,8 @@ Result<CompletionRequest> ParseCompletionRequest(std::string_view body,
           return text::SkipWhitespace(stop, 0) > 0;
         });
   }
-  CODEDLM_RETURN_IF_ERROR(FitToContext(reader, codec.GetContextLength(), request));
+  CODEDLM_RETURN_IF_ERROR(
+      FitToContext(reader, options.context_length.value_or(codec.GetContextLength()), request));
   CODEDLM_RETURN_IF_ERROR(reader.CheckUnreadParameters());
   return request;
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <ctime>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -44,7 +45,12 @@ struct RequestParserOptions {
   std::time_t time = std::time(nullptr);
   // The operator's texts with which a chat's own system message may start.
   std::span<const std::string> shared_prefixes;
+  // Replaces the model's, for a request that is only counted and never run.
+  std::optional<uint32_t> context_length;
 };
+
+// Bounds the memory for parsing `body`. A completion may also have a prompt of token ids.
+Status CheckValueCount(std::string_view body, const text::TextCodec& codec, RequestKind kind);
 
 // Returns the model's defaults, overridden by the operator's `request_defaults`.
 Result<Json> MergeRequestDefaults(const text::TextCodec& codec, std::string_view request_defaults);

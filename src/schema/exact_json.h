@@ -39,6 +39,11 @@ std::optional<ExactJson> ParseExactJson(std::string_view text, size_t max_depth,
 inline bool IsNumber(const ExactJson& value) { return value.is_binary(); }
 std::string_view GetNumberText(const ExactJson& number);
 
+// Returns a value that FormatExactJson writes as `text`, which is any valid JSON.
+inline ExactJson MakeVerbatimValue(std::string_view text) {
+  return ExactJson::binary({text.begin(), text.end()});
+}
+
 // Serializes `value` on one line. It may also hold ordinary numbers.
 std::string FormatExactJson(const ExactJson& value);
 // Returns a text that is equal for two values if and only if JSON Schema takes them as equal.

@@ -70,7 +70,7 @@ class ScriptedModel:
         tensors["model.norm.weight"][:] = 1
         tensors["lm_head.weight"] = head
 
-    def create_model(self, directory):
+    def create_model(self, directory, chat_template=CHAT_TEMPLATE):
         """Writes and imports the checkpoint below `directory`, and returns the model's path."""
         config = {
             "num_hidden_layers": 1,
@@ -86,5 +86,5 @@ class ScriptedModel:
             spell_bytes(data): token_id for data, token_id in self._token_ids.items()
         }
         (source / "tokenizer.json").write_text(json.dumps(tokenizer))
-        (source / "tokenizer_config.json").write_text(json.dumps({"chat_template": CHAT_TEMPLATE}))
+        (source / "tokenizer_config.json").write_text(json.dumps({"chat_template": chat_template}))
         return import_model(source, directory / "model", "--weight-bits=8")

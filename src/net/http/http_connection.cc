@@ -255,7 +255,8 @@ void Connection::CopyRequestHeader() {
                              field.value());
   }
   const std::string_view authorization = GetHeader(request_.headers, "authorization");
-  api_key_ = authorization.substr(authorization.find(' ') + 1);
+  api_key_ = authorization.empty() ? GetHeader(request_.headers, "x-api-key")
+                                   : authorization.substr(authorization.find(' ') + 1);
   request_.client_address = client_address_;
   if (tls_stream_) {
     request_.client_certificate.reset(SSL_get1_peer_certificate(tls_stream_->native_handle()),
