@@ -78,7 +78,7 @@ Status ConvertTurns(const SourceValue& body, Json& chat) {
   return {};
 }
 
-Result<Json> ConvertTools(const SourceValue& source) {
+Result<Json> ConvertCustomTools(const SourceValue& source) {
   static const Json kRules = Json::parse(R"({
     "type": "any", "name": "any", "description": "any", "input_schema": "any", "strict": "any",
     "cache_control": "any", "eager_input_streaming": "any", "allowed_callers": [["direct"]],
@@ -140,7 +140,7 @@ Result<Json> ConvertMessagesBody(const SourceValue& body) {
                {"reasoning_effort", output.GetChild("effort").CopySource()},
                {"response_format", output.GetChild("format").CopySource()}};
   CODEDLM_RETURN_IF_ERROR(ConvertTurns(body, chat));
-  CODEDLM_ASSIGN_OR_RETURN(chat["tools"], ConvertTools(body.GetChild("tools")));
+  CODEDLM_ASSIGN_OR_RETURN(chat["tools"], ConvertCustomTools(body.GetChild("tools")));
   CODEDLM_RETURN_IF_ERROR(ConvertToolChoice(body.GetChild("tool_choice"), chat));
   CODEDLM_RETURN_IF_ERROR(ConvertThinking(body.GetChild("thinking"), chat));
   return CopyOtherParameters(body, kRules, std::move(chat));

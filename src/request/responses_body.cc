@@ -90,7 +90,7 @@ Result<Json> ConvertInput(const SourceValue& body) {
   return messages;
 }
 
-Result<Json> ConvertTools(const SourceValue& source) {
+Result<Json> ConvertFunctionTools(const SourceValue& source) {
   static const Json kRules = Json::parse(R"({
     "type": "any", "name": "any", "description": "any", "parameters": "any", "strict": "any",
     "allowed_callers": [["direct"]], "defer_loading": [false]})");
@@ -147,7 +147,7 @@ Result<Json> ConvertResponsesBody(const SourceValue& body) {
   Json chat = {{"max_completion_tokens", body.GetChild("max_output_tokens").CopySource()},
                {"reasoning_effort", body.GetChild("reasoning").GetChild("effort").CopySource()}};
   CODEDLM_ASSIGN_OR_RETURN(chat["messages"], ConvertInput(body));
-  CODEDLM_ASSIGN_OR_RETURN(chat["tools"], ConvertTools(body.GetChild("tools")));
+  CODEDLM_ASSIGN_OR_RETURN(chat["tools"], ConvertFunctionTools(body.GetChild("tools")));
   CODEDLM_ASSIGN_OR_RETURN(chat["response_format"], ConvertTextFormat(body.GetChild("text")));
   return CopyOtherParameters(body, kRules, std::move(chat));
 }

@@ -202,6 +202,14 @@ def test_idempotency_key_belongs_to_one_api(replica):
     assert (first.status, repeated.body, other.status) == (200, first.body, 409)
 
 
+def test_key_nonce_works_with_the_header_x_api_key(replica):
+    headers = {"Authorization": "", "X-Api-Key": replica.api_key, "X-Key-Nonce": "nonce"}
+    keys = [call_api(replica, "POST", "/v1/keys", {"user": "ada"}, headers).body for _ in range(2)]
+    assert keys[0]["key"] == keys[1]["key"]
+    headers["X-Api-Key"] = keys[0]["key"]
+    assert call_api(replica, "GET", "/v1/keys", headers=headers).status == 403
+
+
 def test_tokenize(replica):
     reply = call_api(replica, "POST", "/tokenize", {"content": "aé"})
     assert reply.body == {"tokens": [97, 195, 169]}

@@ -1,6 +1,7 @@
 """A continuation after any token gives the events that the home station's stream has."""
 
 import json
+import re
 
 import pytest
 
@@ -45,11 +46,11 @@ def members(tmp_path_factory):
         yield [connect_member(station, key) for station in stations]
 
 
-def read_answer(member, body, max_token_count):
+def read_answer(member, body, max_token_count, path="/v1/chat/completions"):
     """Returns the events, and the last continuation that has at most `max_token_count` tokens."""
     events, continuation, token_ids = [], None, []
     headers = {"X-Continuation": "1"}
-    with member.send_request("POST", "/v1/chat/completions", body, headers) as response:
+    with member.send_request("POST", path, body, headers) as response:
         assert response.status == 200, response.read()
         for event in read_server_events(response):
             if event.data is not None:
@@ -81,3 +82,26 @@ def test_peer_sends_the_remaining_events_of_the_home_stream(members, name):
         headers = {"Last-Event-ID": str(offset)}
         with south.send_request("POST", "/v1/continuations", continuation, headers) as response:
             assert parse_events(collect_stream(response).events) == parse_events(events[offset:])
+
+
+@pytest.mark.parametrize("path", ["/v1/responses", "/v1/messages"])
+def test_peer_continues_a_stream_whose_ids_count_events(members, path):
+    north, south = members
+    body = {
+        "/v1/responses": {"input": "Frost?", "tools": [{"type": "function", "name": "spray"}]},
+        "/v1/messages": {
+            "messages": [{"role": "user", "content": "Frost?"}],
+            "tools": [{"name": "spray"}],
+        },
+    }[path] | {"logit_bias": MODEL.make_bias(TOOL_SCRIPT), "seed": 1, "stream": True}
+
+    def list_events(events):
+        # Each station reports its own cache hits.
+        pattern = r'"computed_at":\[.*?\],?|"(cached|(cache_read_)?input)_tokens":\d+'
+        return [(event.id, re.sub(pattern, "", event.data)) for event in events]
+
+    for offset in range(len(read_answer(north, body, 0, path)[0])):
+        events, continuation = read_answer(north, body, offset // 4, path)
+        headers = {"Last-Event-ID": str(offset)}
+        with south.send_request("POST", "/v1/continuations", continuation, headers) as response:
+            assert list_events(collect_stream(response).events) == list_events(events[offset:])
