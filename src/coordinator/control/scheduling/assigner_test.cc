@@ -74,6 +74,29 @@ TEST_F(AssignerTest, ExpectsOtherUsersToShareOnlyAListedPrefix) {
   EXPECT_THAT(place_burst(), UnorderedElementsAre(2, 5, 4));
 }
 
+TEST_F(AssignerTest, FollowUpReturnsToItsOwnerUnlessThatHasMoreWork) {
+  StartStation();
+  std::vector<RequestSpec> specs(3, MakeSpec(100));
+  for (uint32_t id = 0; id < specs.size(); ++id) {
+    specs[id].prompt.assign(4000, id);
+    SubmitRequest(0, specs[id]);
+  }
+  RunFor(0.5);
+  ASSERT_THAT(CountJobs(), ElementsAre(1, 1, 1));
+  const TokenId token = replicas_[2]->generator->jobs.begin()->second.tokens.front();
+  RunFor(3);
+  ASSERT_THAT(CountJobs(), Each(0));
+
+  RequestSpec follow_up = specs[token];
+  follow_up.prompt.resize(4200, 9);
+  SubmitRequest(0, follow_up);
+  RunFor(0.2);
+  EXPECT_THAT(CountJobs(), ElementsAre(0, 0, 1));
+  SubmitRequest(0, follow_up);
+  RunFor(0.2);
+  EXPECT_THAT(CountJobs(), ElementsAre(1, 0, 1));
+}
+
 TEST_F(AssignerTest, SplitsABurstEvenlyOverSixOwners) {
   StartStation(6);
   StartBurst({0, 1, 2, 3, 4, 5}, 5);

@@ -16,6 +16,8 @@ namespace {
 // A user preempts others only to reach this many running requests, so that a second batch does not
 // interrupt half of the first one's answers.
 constexpr uint32_t kGuaranteedJobCount = 4;
+// An owner fetches this many cached positions in the time in which it computes one.
+constexpr int64_t kFetchedPositionsPerToken = 50;
 // Above 1, so that the end of one request does not move another's standby.
 constexpr uint32_t kMaxStandbyImbalance = 2;
 // How long a request waits for the crash reports of coordinators that are down.
@@ -301,25 +303,39 @@ class AssignmentPlanner {
   }
 
   // Counts the prompt tokens of an assigned request that has no answer yet, less those whose cache
-  // an earlier assigned request supplies.
+  // an earlier request supplies.
   void AddPrefillWork(const PlannedAssignment& plan) {
     const std::optional<uint32_t> owner_id = plan.assignment.owner_id;
     if (!owner_id || *owner_id >= views_.size()) return;
     const RequestRecord& request = plan.GetRequest();
-    PromptNames prompt(input_.options.namer, request.spec.GetCacheScope(), request.spec.prompt);
-    if (request.answer.empty())
-      prefill_counts_[*owner_id] += prompt.CountUncachedTokens(assigned_prompts_);
+    PromptNames prompt = NamePrompt(plan);
+    if (request.answer.empty()) {
+      const uint32_t cached_count =
+          std::ranges::max(input_.balancer.GetRecentPrompts().CountResidentTokens(prompt));
+      prefill_counts_[*owner_id] += std::min<int64_t>(prompt.CountUncachedTokens(assigned_prompts_),
+                                                      request.spec.prompt.size() - cached_count);
+    }
     assigned_prompts_.push_back(std::move(prompt));
   }
 
-  // Among owners with equal work, another row goes to the one whose answers trail least.
+  PromptNames NamePrompt(const PlannedAssignment& plan) const {
+    const RequestSpec& spec = plan.GetRequest().spec;
+    return {input_.options.namer, spec.GetCacheScope(), spec.prompt};
+  }
+
+  // An owner's work includes fetching the cached blocks of the prompt that are resident only on
+  // another. Among owners with equal work, another row goes to the one whose answers trail least.
   std::optional<uint32_t> ChooseOwner(const std::vector<uint32_t>& candidates,
                                       const PlannedAssignment& plan) const {
     if (candidates.empty()) return std::nullopt;
+    const std::vector<uint32_t> resident_counts =
+        input_.balancer.GetRecentPrompts().CountResidentTokens(NamePrompt(plan));
+    const uint32_t cached_count = std::ranges::max(resident_counts);
     return *std::ranges::min_element(candidates, {}, [&](uint32_t id) {
       const int64_t job_count = loads_.GetJobCount(id);
       const bool is_underfilled = job_count > 0 && job_count < input_.options.min_jobs_per_owner;
-      const int64_t work = (job_count + 1) * kExpectedAnswerTokenCount + prefill_counts_[id];
+      const int64_t work = (job_count + 1) * kExpectedAnswerTokenCount + prefill_counts_[id] +
+                           (cached_count - resident_counts[id]) / kFetchedPositionsPerToken;
       return std::tuple(plan.entry->run_record.crashes.CountCrashes(id),
                         id != input_.balancer.FindPreviousStandby(plan.GetRequest().id),
                         id != plan.assignment.standby_id, !is_underfilled,

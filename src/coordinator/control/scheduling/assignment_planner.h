@@ -23,8 +23,9 @@ struct PlanningInput {
 // - unread requests lose their owners while any other request is active;
 // - of the requests whose owners crash repeatedly, one at a time gets an owner to itself;
 // - the requests of a dead, paused or impaired owner move, to their standbys if possible;
-// - queued requests go, in the order of OrderQueue, to the owners with the least work; an idle
-//   coordinator is skipped while an owner has fewer than min_jobs_per_owner;
+// - queued requests go, in the order of OrderQueue, to the owners with the least work, which
+//   includes fetching the prompt's cached blocks; an idle coordinator is skipped while an owner has
+//   fewer than min_jobs_per_owner;
 // - a user with few running requests preempts those of a user with more, if no owner has room;
 // - each owner's requests are spread evenly over the other coordinators as standbys.
 std::vector<PlannedAssignment> PlanAssignments(const PlanningInput& input);

@@ -60,6 +60,7 @@ void OwnerBalancer::AdvanceTime(const StationState& state, std::span<const Coord
                                 Duration elapsed) {
   last_move_age_ += elapsed;
   speeds_.AdvanceTime(views, elapsed);
+  recent_prompts_.RecordAnswers(state, views, options_.namer);
   TrackRequests(state, elapsed);
   TrackReadiness(views, elapsed);
   MeasureOwners(views);

@@ -9,6 +9,7 @@
 #include "coordinator/control/scheduling/owner_loads.h"
 #include "coordinator/control/scheduling/owner_speeds.h"
 #include "coordinator/control/scheduling/queue_order.h"
+#include "coordinator/control/scheduling/recent_prompts.h"
 #include "coordinator/control/state/log_options.h"
 
 namespace codedlm::coordinator {
@@ -33,6 +34,7 @@ class OwnerBalancer {
   std::optional<uint32_t> FindPreviousStandby(const std::string& request_id) const;
   // The largest token deficit of the owner's answers, in steps that are worth a move.
   int GetDeficitLevel(uint32_t id) const;
+  const RecentPrompts& GetRecentPrompts() const { return recent_prompts_; }
 
  private:
   struct TrackedRequest {
@@ -74,6 +76,7 @@ class OwnerBalancer {
 
   const RequestLogOptions& options_;
   OwnerSpeeds speeds_;
+  RecentPrompts recent_prompts_{options_.coordinator_count};
   std::map<std::string, TrackedRequest> requests_;
   std::vector<Owner> owners_;         // By coordinator id.
   std::vector<Readiness> readiness_;  // By coordinator id.
