@@ -1,5 +1,7 @@
 #include "coordinator/cache/coordinator_links.h"
 
+#include <algorithm>
+
 #include "coordinator/rounds/tick.h"
 #include "protocol/frames.h"
 
@@ -63,7 +65,7 @@ void CoordinatorLinks::HandleTick(const proto::CoordinatorLoad& own_load) {
     Reservation& reservation = last_reservations_[peer];
     if (load->reserved_block_count() >= reservation.block_count || tick_ >= reservation.expiry_tick)
       reservation = {load->reserved_block_count(), tick_ + kOrphanedReservationTicks};
-    if (IsResponsive(peer)) *message.mutable_load()->add_relayed_loads() = *load;
+    if (IsHeard(peer)) *message.mutable_load()->add_relayed_loads() = *load;
   }
   for (uint32_t peer = 0; peer < peers_.size(); ++peer) {
     if (CanSend(peer)) SendMessage(peer, message);
@@ -78,8 +80,13 @@ void CoordinatorLinks::SendMessage(uint32_t peer, const proto::CacheExchangeMess
 
 TimePoint CoordinatorLinks::GetTickTime() const { return TimePoint(kTickPeriod * tick_); }
 
-bool CoordinatorLinks::IsResponsive(uint32_t peer) const {
+bool CoordinatorLinks::IsHeard(uint32_t peer) const {
   return liveness_.IsAlive(peer, GetTickTime());
+}
+
+bool CoordinatorLinks::IsResponsive(uint32_t peer) const {
+  return IsHeard(peer) && std::ranges::count(peers_[peer].load.relayed_loads(), own_id_,
+                                             &proto::RelayedLoad::coordinator_id) > 0;
 }
 
 bool CoordinatorLinks::CanSend(uint32_t peer, size_t max_queued_bytes) const {
@@ -88,7 +95,7 @@ bool CoordinatorLinks::CanSend(uint32_t peer, size_t max_queued_bytes) const {
 
 std::optional<proto::RelayedLoad> CoordinatorLinks::FindLiveLoad(uint32_t peer) const {
   if (peer == own_id_) return std::nullopt;
-  if (IsResponsive(peer)) {
+  if (IsHeard(peer)) {
     proto::RelayedLoad load;
     load.set_coordinator_id(peer);
     load.set_reserved_block_count(peers_[peer].load.reserved_block_count());
@@ -96,7 +103,7 @@ std::optional<proto::RelayedLoad> CoordinatorLinks::FindLiveLoad(uint32_t peer) 
     return load;
   }
   for (uint32_t relay = 0; relay < peers_.size(); ++relay) {
-    if (!IsResponsive(relay)) continue;
+    if (!IsHeard(relay)) continue;
     for (const proto::RelayedLoad& load : peers_[relay].load.relayed_loads()) {
       if (load.coordinator_id() == peer) return load;
     }

@@ -40,14 +40,14 @@ class CoordinatorLinks final : private TransportHandler {
   uint32_t GetOwnId() const { return own_id_; }
   uint32_t GetCoordinatorCount() const { return peers_.size(); }
   uint64_t GetTick() const { return tick_; }
-  // Returns whether the peer is connected and has sent something within the last second.
+  // Returns whether this coordinator and the peer have heard each other within the last second.
   bool IsResponsive(uint32_t peer) const;
   // Returns whether the peer is connected and its send queue has room for bulk data.
   bool CanSend(uint32_t peer, size_t max_queued_bytes = kCongestedQueueBytes) const;
   const proto::CoordinatorLoad& GetCoordinatorLoad(uint32_t peer) const {
     return peers_[peer].load;
   }
-  // A peer is live if it is responsive, or if a responsive peer relays its load.
+  // A peer is live if it is heard, or if a peer that is heard relays its load.
   uint32_t CountLivePeers() const;
   // Returns the sums of reserved_block_count and of session_count over the live peers.
   proto::CoordinatorLoad SumCoordinatorLoads() const;
@@ -67,6 +67,8 @@ class CoordinatorLinks final : private TransportHandler {
   };
 
   TimePoint GetTickTime() const;
+  // Returns whether the peer is connected and has sent something within the last second.
+  bool IsHeard(uint32_t peer) const;
   // Returns nullopt unless the peer is live.
   std::optional<proto::RelayedLoad> FindLiveLoad(uint32_t peer) const;
 

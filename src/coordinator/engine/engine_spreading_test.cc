@@ -97,6 +97,14 @@ TEST_F(EngineSpreadingTest, ResponsivePeerWithoutProgressIsDropped) {
   ExpectReferenceAnswers();
 }
 
+TEST_F(EngineSpreadingTest, PeerThatReceivesNothingDelaysNoPrompt) {
+  StartStation();
+  for (uint32_t node = 0; node < kEngineCount + kDeviceCount; ++node) network_.BlockLink(node, 1);
+  scheduler_.RunFor(std::chrono::milliseconds(1500));
+  EXPECT_LT(MeasurePrompt(200), std::chrono::seconds(1));
+  ExpectReferenceAnswers();
+}
+
 TEST_F(EngineSpreadingTest, DemotedPeerIsDroppedAtOnceAndGetsNoSlices) {
   StartStation();
   StartSpreadPrompt();
