@@ -45,6 +45,10 @@ busy as gigabit links with `13b`. The usual token gap is 0.6 to 1.5 s. Each faul
 - **A moved answer gave a prompt slice to its demoted owner,** whose offer was not yet withdrawn, and waited 1 s for it. One simulator seed in 400 had a gap of 3.7 s. The owner now drops a demoted helper at once.
 - **A hold time that doubles from 3 s** tried a throttled coordinator 8 times in 4 minutes, once the balancer's own backoff no longer applied to a demotion. It triples.
 - **A coordinator stayed dead after a benchmark of the slow port.** That was the load tool, which changed a token bucket in place to a burst smaller than a queued packet could be.
+- **A coordinator that received nothing was still asked for slices and prefixes,** because its own messages arrived. A moved answer waited 1 s for its slice, and each new prompt 2 s for its lookup.
+  A peer now counts as responsive only if its load report shows that it hears this coordinator too.
+- **A port that delays frames by 0.6 s got an answer back** after the hold time, and that answer waited up to 3.7 s: two round trips passed before its first round opened. Pings show such a delay while
+  the coordinator is idle, so they now prevent its reinstatement. They do not start a demotion, because a prompt's shares can delay them on a healthy link.
 
 ## The cost
 

@@ -384,6 +384,7 @@ GeneratorStatus Engine::MakeStatus() const {
       .prefilling_jobs = sessions_.ListPrefillingJobs(),
       .stale_standby_request_ids = sessions_.ListStaleStandbyRequests(),
       .decode_pass_time = duration_cast<std::chrono::microseconds>(decode_pass_time_),
+      .ping_delay = devices_.GetPingDelay(),
       .resident_cache_bytes = cache_.GetResidentBytes(),
       .counters = counters_,
       .round_totals = runner_.GetTotals(),

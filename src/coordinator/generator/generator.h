@@ -140,6 +140,7 @@ struct GeneratorStatus {
   // A moving average of the time that a pass with decoding rows takes, which is the token gap of
   // this owner's answers. Zero while none is decoding.
   std::chrono::microseconds decode_pass_time{};
+  std::chrono::milliseconds ping_delay{};  // Of the median device. Not sent in heartbeats.
   uint32_t session_block_count = 0;
   uint64_t resident_cache_bytes = 0;
   GeneratorCounters counters;

@@ -155,6 +155,15 @@ coding::SlotMask DevicePool::GetSynchronizedSlots(uint64_t tick) const {
   return slots;
 }
 
+std::chrono::milliseconds DevicePool::GetPingDelay() const {
+  std::vector<uint64_t> delays;
+  coding::ForEachSlot(ready_slots_, [&](uint32_t slot) {
+    delays.push_back(tick_ - std::min(tick_, devices_[slot].answered_tick + 1));
+  });
+  std::ranges::sort(delays);
+  return kTickPeriod * (delays.empty() ? 0 : static_cast<int64_t>(delays[delays.size() / 2]));
+}
+
 DeviceReport DevicePool::MakeReport(uint32_t slot) const {
   const Device& device = devices_[slot];
   DeviceReport report{.state = GetDeviceState(slot), .address = device.address};

@@ -96,6 +96,8 @@ class DevicePool final : private TransportHandler {
   Duration GetRoundTrip() const { return round_trip_; }
   // Returns by how much that exceeds the round trip through one switch, or zero.
   Duration GetExcessRoundTrip() const;
+  // Returns for how long the median ready device has left a ping unanswered, in whole ticks.
+  std::chrono::milliseconds GetPingDelay() const;
   // Ticks since construction. Each ping's sequence number is the tick on which it is sent.
   uint64_t GetTick() const { return tick_; }
   // Returns whether a quorum is ready and no device has just left or returned, so that more may be

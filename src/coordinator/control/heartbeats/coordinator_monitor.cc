@@ -139,7 +139,10 @@ void CoordinatorMonitor::ApplyDemotionRule() {
   const auto [current, recent_worst] =
       lag_meter_.MeasureLag(std::min(mirror_.GetConfirmationDelay(), time - listening_since_));
   reported_lag_ = recent_worst;
-  DemotionInput input{.time = time, .own = current, .hears_majority = HearsMajority()};
+  DemotionInput input{.time = time,
+                      .own = current,
+                      .hears_majority = HearsMajority(),
+                      .ping_delay = generator_status_.ping_delay};
   bool has_ready_follower = false;
   for (uint32_t id = 0; id < peers_.size(); ++id) {
     const proto::Heartbeat& heartbeat = peers_[id].heartbeat;

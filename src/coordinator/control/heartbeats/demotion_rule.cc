@@ -20,6 +20,8 @@ constexpr double kMinRunningFraction = 0.25;
 constexpr Duration kMinHoldTime = std::chrono::seconds(3);
 constexpr Duration kMaxHoldTime = std::chrono::seconds(300);
 constexpr Duration kHoldResetTime = std::chrono::seconds(30);
+// Over a link with more delay, an answer that returns would wait for over 3 s to leave again.
+constexpr Duration kMaxPingDelay = std::chrono::milliseconds(200);
 
 bool ExceedsReference(double cost, double reference_cost) {
   return reference_cost > 0 && cost > kMaxLagRatio * reference_cost;
@@ -73,11 +75,11 @@ Demotion UpdateDemotion(Demotion demotion, const DemotionInput& input) {
   demotion.is_cut_off =
       cause == LagCause::kReplica ||
       (!input.hears_majority && input.own.replica_delay >= kCoordinatorSilenceTimeout);
+  const bool has_recovered = input.time >= demotion.end_time && input.ping_delay <= kMaxPingDelay;
   if (cause) {
     if (!demotion.ClosesStreams()) demotion.cause = cause;
     if (cause != LagCause::kReplica || !input.is_leader_suspect) ExtendHold(demotion, input.time);
-  } else if (input.hears_majority &&
-             (input.time >= demotion.end_time || input.ready_peers.empty())) {
+  } else if (input.hears_majority && (has_recovered || input.ready_peers.empty())) {
     demotion.cause.reset();
     demotion.end_time = std::min(demotion.end_time, input.time);
   }

@@ -36,6 +36,8 @@ struct DemotionInput {
   // Whether the store's leader is a peer that is not ready, or no follower is among `ready_peers`.
   // The leader's link may then be what delays this replica, so that delay starts no hold time.
   bool is_leader_suspect = false;
+  // Of this coordinator's median device. It demotes nobody, because a prompt's shares delay pings.
+  Duration ping_delay{};
 };
 
 struct Demotion {
@@ -55,7 +57,8 @@ struct Demotion {
 std::optional<LagCause> FindLagCause(const LagSample& sample, const LagSample& reference);
 
 // The demotion rule: a coordinator that lags behind a ready peer is demoted at once, until it has
-// not lagged for a hold time that triples with each relapse. Without a ready peer it is reinstated.
+// not lagged for a hold time that triples with each relapse, and its pings are answered promptly.
+// Without a ready peer it is reinstated.
 Demotion UpdateDemotion(Demotion demotion, const DemotionInput& input);
 
 // Returns the reason that operators see; empty unless the coordinator is demoted.

@@ -96,6 +96,16 @@ TEST_F(DemotionRuleTest, ReplicaBehindASuspectLeaderIsDemotedOnlyWhileItLags) {
   EXPECT_EQ(MeasureHoldTime(), 3s);
 }
 
+TEST_F(DemotionRuleTest, DelayedPingsPreventAReinstatementButDemoteNobody) {
+  input_.ping_delay = 1s;
+  ApplySample(kHealthySample);
+  EXPECT_EQ(demotion_.cause, std::nullopt);
+  ApplySample(kSlowSample);
+  EXPECT_EQ(MeasureHoldTime(), 1h);
+  input_.ping_delay = {};
+  EXPECT_EQ(MeasureHoldTime(), kTickPeriod);
+}
+
 TEST_F(DemotionRuleTest, OneHealthyPeerSufficesBesideASecondSickOne) {
   input_.ready_peers = {kSlowSample, kHealthySample};
   ApplySample(kSlowSample);
