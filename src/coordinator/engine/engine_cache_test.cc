@@ -31,7 +31,9 @@ TEST_P(ResidentBudgetTest, GivesTheReferenceTokensWithinTheBudget) {
       std::min(GetParam() * block_bytes,
                2 * block_bytes + 9 * layout.GetSealedLayout(1).GetBlockValueSize());
   EXPECT_LE(engines_[0]->status.resident_cache_bytes, max_bytes);
-  EXPECT_GT(engines_[0]->status.resident_cache_bytes + block_bytes, max_bytes);
+  // Blocks differ in size, so only a budget that holds all of them is used exactly.
+  EXPECT_GT(engines_[0]->status.resident_cache_bytes + (GetParam() < 11 ? block_bytes : 1),
+            max_bytes);
   EXPECT_EQ(SumCounter(&GeneratorCounters::cache_rounds) > 0, GetParam() < 11);
   EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
 }

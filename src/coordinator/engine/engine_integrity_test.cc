@@ -150,6 +150,27 @@ TEST_F(EngineIntegrityTest, ReloadsDamagedRowScales) {
   EXPECT_EQ(GetDamageCount(0, DamageKind::kModelParameters), 1);
 }
 
+// The parameter is the time in milliseconds within the pass that completes and seals a block.
+class SealingDamageTest : public EngineIntegrityTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(SealingDamageTest, DamagedOpenBlockDoesNotReachOtherOwners) {
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, 120), 20);
+  WaitForTokens("job", 8);
+  scheduler_.RunFor(std::chrono::milliseconds(GetParam()));
+  ASSERT_EQ(answers_["job"].size(), 8);
+  DamageRange(ListMemory(0, testing::EngineMemory::kOpenBlocks).front());
+  ExpectReferenceAnswers();
+  std::vector<TokenId> prompt = jobs_["job"].tokens;
+  prompt.insert(prompt.end(), answers_["job"].begin(), answers_["job"].end());
+  StartJob(1, "follow-up", prompt, 20);
+  ExpectNoWrongAnswerOrAccusation();
+  EXPECT_GE(cached_counts_["follow-up"], 2 * model::kBlockPositions);
+  EXPECT_EQ(engines_[1]->status.damage_counts, DamageCounts{});
+}
+
+INSTANTIATE_TEST_SUITE_P(Times, SealingDamageTest, ::testing::Range(0, 24, 3));
+
 TEST_F(EngineIntegrityTest, DamageDuringSealingDoesNotReachOtherOwners) {
   StartStation();
   StartJob(0, "job", MakePrompt(1, 120), 20);

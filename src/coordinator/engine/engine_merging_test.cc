@@ -161,6 +161,26 @@ TEST_F(EngineMergingTest, DownRoundStartsWhileGateAndUpAreStreaming) {
   }));
 }
 
+class MergedLieTest : public EngineMergingTest,
+                      public ::testing::WithParamInterface<testing::LieMode> {};
+
+TEST_P(MergedLieTest, ChangesNoTokenAndAccusesOnlyTheLiars) {
+  StartRecordedStation();
+  StartAnswers(14);
+  WaitForTokens("0.0", 9);
+  ExpectMergedPasses();
+  for (const uint32_t slot : {3, 4}) {
+    devices_[slot]->faults.SetConfig(
+        {.lie = {.mode = GetParam(), .seed = 1, .colluders = 0b11000}});
+  }
+  ExpectReferenceAnswers();
+  EXPECT_THAT(accused_slots_, ElementsAre(3, 4));
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, MergedLieTest,
+                         ::testing::Values(testing::LieMode::kOffByOne, testing::LieMode::kSwapRows,
+                                           testing::LieMode::kAlternativeCodeword));
+
 // The first blocks of the down round are made from the liar's shares, and must be replaced.
 TEST_F(EngineMergingTest, LiesInStreamedTilesChangeNoTokenAndAccuseOnlyTheLiars) {
   tuning_.rounds = {.link_mbit_per_s = 20, .min_tile_weight_count = 0, .min_input_frame_bytes = 0};

@@ -6,10 +6,13 @@
 namespace codedlm::testing {
 
 void QuorumAuditor::SetSlotRecords(const std::vector<coordinator::SlotRecord>& records) {
-  excluded_slots_ = 0;
+  excluded_slots_ = probation_slots_ = 0;
   for (uint32_t slot = 0; slot < records.size(); ++slot) {
-    if (records[slot].is_excluded || records[slot].is_on_probation)
+    if (records[slot].is_excluded) {
       excluded_slots_ |= coding::MakeSlotMask(slot);
+    } else if (records[slot].is_on_probation) {
+      probation_slots_ |= coding::MakeSlotMask(slot);
+    }
   }
   for (auto& [key, row] : rows_) UpdateQuorum(row);
 }
@@ -50,13 +53,19 @@ bool QuorumAuditor::ConsumeVerifiedRow(const HeadInput& input) {
 void QuorumAuditor::UpdateQuorum(HeadRow& row) const {
   // Written out, so that a defect in Code::GetQuorumSize cannot hide itself.
   const uint32_t max_faulty_count = code_.GetMaxFaultyCount();
-  const uint32_t quorum_size = code_.GetDataShardCount() + max_faulty_count -
-                               std::min(max_faulty_count, coding::CountSlots(excluded_slots_));
-  row.has_had_quorum |= std::ranges::all_of(row.correct_slots, [&](coding::SlotMask slots) {
-    // A proven liar counts only in a quorum that allows for f liars.
-    return coding::CountSlots(slots & ~excluded_slots_) >= quorum_size ||
-           coding::CountSlots(slots) >= code_.GetDataShardCount() + max_faulty_count;
-  });
+  const auto has_quorum_without = [&](coding::SlotMask ignored_slots, uint32_t liar_count) {
+    return std::ranges::all_of(row.correct_slots, [&](coding::SlotMask slots) {
+      return coding::CountSlots(slots & ~ignored_slots) >= code_.GetDataShardCount() + liar_count;
+    });
+  };
+  const coding::SlotMask convicted_slots = excluded_slots_ | probation_slots_;
+  row.has_had_quorum |= has_quorum_without(
+      convicted_slots,
+      max_faulty_count - std::min(max_faulty_count, coding::CountSlots(convicted_slots)));
+  // Devices on probation count only if there are more than f, and then no exclusion lowers the
+  // quorum.
+  if (coding::CountSlots(probation_slots_) > max_faulty_count)
+    row.has_had_quorum |= has_quorum_without(excluded_slots_, max_faulty_count);
 }
 
 }  // namespace codedlm::testing

@@ -55,7 +55,8 @@ class QuorumAuditor {
   void UpdateQuorum(HeadRow& row) const;
 
   const coding::Code code_;
-  coding::SlotMask excluded_slots_ = 0;  // Including those on probation.
+  coding::SlotMask excluded_slots_ = 0;
+  coding::SlotMask probation_slots_ = 0;
   std::map<uint32_t, uint64_t> stages_;  // By lane.
   std::map<RowKey, HeadRow> rows_;
 };

@@ -35,6 +35,22 @@ TEST_F(QuorumAuditorTest, RowCountsForOneTokenOnly) {
   EXPECT_FALSE(auditor_.ConsumeVerifiedRow({1, 2}));
 }
 
+TEST_F(QuorumAuditorTest, ExcludedDevicesNeverCount) {
+  auditor_.SetSlotRecords({{.is_excluded = true}, {.is_excluded = true}, {}, {}, {}});
+  AddRow(0, {1, 2}, {3, 3});
+  EXPECT_FALSE(auditor_.ConsumeVerifiedRow({1, 2}));
+}
+
+TEST_F(QuorumAuditorTest, DevicesOnProbationCountOnlyIfThereAreMoreThanF) {
+  auditor_.SetSlotRecords({{.is_on_probation = true}, {.is_excluded = true}, {}, {}, {}});
+  AddRow(0, {1, 2}, {3, 3});
+  EXPECT_FALSE(auditor_.ConsumeVerifiedRow({1, 2}));
+  auditor_.SetSlotRecords({{.is_on_probation = true}, {.is_on_probation = true}, {}, {}, {}});
+  EXPECT_TRUE(auditor_.ConsumeVerifiedRow({1, 2}));
+  AddRow(1, {3, 4}, {3, 2});
+  EXPECT_FALSE(auditor_.ConsumeVerifiedRow({3, 4}));
+}
+
 TEST_F(QuorumAuditorTest, RowOfAnEarlierStageDoesNotCount) {
   AddRow(0, {1, 2}, {3, 3});
   auditor_.RecordStage(0, 2);

@@ -142,6 +142,13 @@ void AddAttrition(ScenarioRandom& random, Scenario& scenario) {
     for (Fault& fault : scenario.faults) fault.start_time += delay;
     if (random.DrawBoolean(0.2)) AddBitFlips(scenario.requests, random, scenario.faults);
     if (random.DrawBoolean(0.2)) AddCodeDamage(scenario.requests, random, scenario.faults);
+    // With its own generator, so that the scenario's other faults do not depend on this one.
+    if (ScenarioRandom sick_random(~scenario.seed); sick_random.DrawBoolean(0.25)) {
+      for (Fault& fault : GenerateFaults(Profile::kSickCoordinator, scenario.code, sick_random)) {
+        fault.start_time += delay;
+        scenario.faults.push_back(fault);
+      }
+    }
   }
   std::ranges::copy(GenerateFaults(Profile::kAttrition, scenario.code, random),
                     std::back_inserter(scenario.faults));

@@ -148,6 +148,8 @@ TEST_F(SimulatorTest, BitFlipsChangeNoTokenAndExcludeNoDevice) {
 TEST_F(SimulatorTest, SickCoordinatorAddsAtMostThreeSecondsToATokenGap) {
   std::vector<uint64_t> seeds(kSeedsPerProfile / 3);
   std::iota(seeds.begin(), seeds.end(), kFirstSickCoordinatorSeed);
+  // A coordinator that receives nothing offers a slice, and ports that delay frames by 0.6 s.
+  seeds.insert(seeds.end(), {5'001'000'648, 5'001'001'185, 5'001'002'596});
   RunSeeds(seeds, {"demotions", "resumed answers"});
 }
 
@@ -170,7 +172,8 @@ TEST_F(SimulatorTest, StationOutlastsAttritionWithoutAnOperator) {
 TEST_F(SimulatorTest, RemediationLosesNothingUnderAnyOtherFault) {
   std::vector<uint64_t> seeds(kSeedsPerProfile);
   std::iota(seeds.begin(), seeds.end(), kFirstAttritionSeed);
-  RunSeeds(seeds, {"re-encodings", "probations", "device takeovers", "wrong shares"});
+  RunSeeds(seeds, {"re-encodings", "probations", "device takeovers", "wrong shares", "demotions",
+                   "merged rounds"});
 }
 
 TEST_F(SimulatorTest, SeedsReplayExactly) {
