@@ -7,5 +7,5 @@ codedlm_add_module(base
 set_property(SOURCE version.cc PROPERTY COMPILE_DEFINITIONS CODEDLM_VERSION="${PROJECT_VERSION}")
 # A sanitizer must see every allocation.
 if(CODEDLM_SANITIZERS)
-  set_property(SOURCE aligned_allocation.cc aligned_allocation_test.cc PROPERTY HEADER_FILE_ONLY ON)
+  set_property(SOURCE allocation_cache.cc allocation_cache_test.cc PROPERTY HEADER_FILE_ONLY ON)
 endif()
