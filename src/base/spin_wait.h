@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <mutex>
-#include <thread>
 
 #include "base/busy_time.h"
 
@@ -17,18 +16,26 @@ inline void RelaxCpu() {
 #endif
 }
 
+// Decides when a thread sleeps instead of polling. A yield gives a busy program on the same core a
+// whole time slice, even one of idle priority, whereas a sleeping thread preempts it when it wakes.
+class PollingBackoff {
+ public:
+  using TimePoint = std::chrono::steady_clock::time_point;
+
+  void RecordYield(TimePoint start_time, TimePoint end_time);
+  bool IsSuspended(TimePoint now) const { return now < resume_time_; }
+
+ private:
+  TimePoint debt_end_time_;  // Until then, long yields have used their share of the time.
+  TimePoint resume_time_;
+};
+
 // One thread's polls that find nothing, from its construction on.
 class PollingPeriod {
  public:
-  // Call after each such poll. Returns the period's length so far.
-  std::chrono::nanoseconds EndEmptyPoll() {
-    const std::chrono::nanoseconds length = meter_.EndPoll(/*has_found_work=*/false) - start_time_;
-    if (length >= next_yield_length_) {
-      std::this_thread::yield();
-      next_yield_length_ = length + kYieldInterval;
-    }
-    return length;
-  }
+  // Call after each such poll. Returns the period's length so far, or the largest duration if the
+  // thread should sleep.
+  std::chrono::nanoseconds EndEmptyPoll();
 
  private:
   // Other threads may share the core. A yield takes longer than a poll, so most polls make none.

@@ -13,6 +13,9 @@
 namespace codedlm::coordinator_node {
 namespace {
 
+// A code check of 3 ms fits into the idle time that a busy engine has within this time.
+constexpr std::chrono::milliseconds kMaxCheckYieldTime{15};
+
 // Text: the failure count, and 1 if no start has passed since the last failure, or else 0.
 constexpr std::string_view kFailureRecordFileName = "self-check-failures";
 constexpr std::string_view kLibraryRecordFileName = "library-checksums";
@@ -58,10 +61,10 @@ std::shared_ptr<void> SelfCheckNode::StartChecks(std::function<void()> stop_loop
     spdlog::critical("the coordinator restarts after a failed self-check: {}", error.GetMessage());
     CountFailure();
   };
-  auto checker = std::make_shared<coordinator::SelfChecker>(
-      coordinator::SelfChecker::Options{.check_code = [this] { return image_.VerifyChecksums(); },
-                                        .test_cores = TestEveryCore,
-                                        .on_failure = std::move(handle_failure)});
+  auto checker = std::make_shared<coordinator::SelfChecker>(coordinator::SelfChecker::Options{
+      .check_code = [this] { return image_.VerifyChecksums(kMaxCheckYieldTime); },
+      .test_cores = TestEveryCore,
+      .on_failure = std::move(handle_failure)});
   checker_ = checker.get();
   return checker;
 }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <link.h>
+#include <sched.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -16,6 +17,10 @@
 
 namespace codedlm::coordinator {
 namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kYieldIntervalBytes = 256 << 10;
 
 // ELF headers give addresses as integers.
 ByteView ViewSegment(const dl_phdr_info& object, const Elf64_Phdr& header) {
@@ -48,8 +53,9 @@ CodeImage::Object CaptureObject(const dl_phdr_info& info) {
 }
 
 // One copy of this function compares the segments and the canary.
-[[gnu::noinline]] bool IsSegmentIntact(const CodeImage::Segment& segment) {
-  return ComputeCodeChecksum(segment.bytes) == segment.checksum;
+[[gnu::noinline]] bool IsSegmentIntact(const CodeImage::Segment& segment,
+                                       Clock::time_point yield_end_time = {}) {
+  return ComputeCodeChecksum(segment.bytes, yield_end_time) == segment.checksum;
 }
 
 // A damaged checksum function changes its own segment's result. A damaged comparison might accept
@@ -65,17 +71,22 @@ bool DetectsFlippedBit() {
 
 // Fletcher sums in 8 lanes. The sanitizers would report the padding between constants.
 [[gnu::noinline, gnu::no_sanitize("address", "thread", "undefined")]] uint64_t ComputeCodeChecksum(
-    ByteView bytes) {
+    ByteView bytes, Clock::time_point yield_end_time) {
   using Words [[gnu::vector_size(16), gnu::aligned(1), gnu::may_alias]] = uint64_t;
   const uint8_t* position = bytes.data();
   const uint8_t* const end = position + bytes.size();
   Words sums[4] = {};
   Words weighted_sums[4] = {};
-  for (; end - position >= 64; position += 64) {
+  while (end - position >= 64) {
+    if (Clock::now() < yield_end_time) sched_yield();
+    const uint8_t* const chunk_end =
+        position + std::min<size_t>(end - position, kYieldIntervalBytes);
+    for (; chunk_end - position >= 64; position += 64) {
 #pragma GCC unroll 4
-    for (size_t index = 0; index < 4; ++index) {
-      sums[index] += *reinterpret_cast<const Words*>(position + 16 * index);
-      weighted_sums[index] += sums[index];
+      for (size_t index = 0; index < 4; ++index) {
+        sums[index] += *reinterpret_cast<const Words*>(position + 16 * index);
+        weighted_sums[index] += sums[index];
+      }
     }
   }
   uint64_t checksum = bytes.size();
@@ -100,12 +111,13 @@ CodeImage CodeImage::Capture() {
   return image;
 }
 
-Status CodeImage::VerifyChecksums() const {
+Status CodeImage::VerifyChecksums(std::chrono::nanoseconds max_yield_time) const {
+  const Clock::time_point yield_end_time = Clock::now() + max_yield_time;
   if (!DetectsFlippedBit())
     return MakeError(StatusCode::kCorruption, "the code checksum does not detect a flipped bit");
   for (const Object& object : objects_) {
     for (const Segment& segment : object.segments) {
-      if (IsSegmentIntact(segment)) continue;
+      if (IsSegmentIntact(segment, yield_end_time)) continue;
       return MakeError(StatusCode::kCorruption,
                        "a read-only segment of {} ({} bytes) has changed in memory",
                        object.path.string(), segment.bytes.size());
@@ -116,7 +128,8 @@ Status CodeImage::VerifyChecksums() const {
 
 bool CodeImage::IsIntact() const {
   return std::ranges::all_of(objects_, [](const Object& object) {
-    return std::ranges::all_of(object.segments, IsSegmentIntact);
+    return std::ranges::all_of(object.segments,
+                               [](const Segment& segment) { return IsSegmentIntact(segment); });
   });
 }
 

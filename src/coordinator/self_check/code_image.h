@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -30,7 +31,9 @@ class CodeImage {
   static CodeImage Capture();
 
   // Returns kCorruption if a segment has changed since Capture, or if the comparison is defective.
-  Status VerifyChecksums() const;
+  // For `max_yield_time`, it yields the core after each few microseconds of work, so that it uses
+  // the idle time of a polling thread instead of preempting that thread for milliseconds.
+  Status VerifyChecksums(std::chrono::nanoseconds max_yield_time = {}) const;
   // Returns whether no segment has changed since Capture. Async-signal-safe.
   bool IsIntact() const;
   // Discards this process's copies of the unrelocated segments, and the page cache's copies that no
@@ -46,6 +49,8 @@ class CodeImage {
 
 // Misses a change of one or two bits with a probability of about 2^-64, unless two flips of high
 // bits cancel in one lane. It shares no code or table with the kernels.
-uint64_t ComputeCodeChecksum(ByteView bytes);
+// It yields the core between chunks until `yield_end_time`.
+uint64_t ComputeCodeChecksum(ByteView bytes,
+                             std::chrono::steady_clock::time_point yield_end_time = {});
 
 }  // namespace codedlm::coordinator
