@@ -28,7 +28,8 @@ Result<std::unique_ptr<Transport>> ListenForDevices(net::AsioEventLoop& loop,
   options.limits.max_header_bytes = 64 << 10;  // The largest valid header has 1,024 block names.
   options.limits.padding_header = net::MakePaddingHeader();
   CODEDLM_ASSIGN_OR_RETURN(auto connections, net::CreateTlsTransport(loop, std::move(options)));
-  net::FanOutOptions fan_out{.uses_relays = config.use_relays};
+  net::FanOutOptions fan_out{.uses_relays = config.use_relays,
+                             .uses_reply_datagrams = config.use_multicast || config.use_relays};
   if (config.use_multicast)
     fan_out.group = net::DrawMulticastGroup(config.GetOwnAddress().device_port);
   return net::AddMulticastSender(loop, std::move(connections), fan_out);

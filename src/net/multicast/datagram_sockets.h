@@ -49,6 +49,8 @@ class ReceiverSocket {
   virtual uint16_t GetPort() const = 0;
   // Passes what has arrived to the callback now, instead of from a later task.
   virtual void DeliverPendingDatagrams() = 0;
+  // While reading is disabled, what arrives waits in the socket's buffer or is lost.
+  virtual void SetReadEnabled(bool is_enabled) = 0;
   virtual DatagramWriter& GetWriter() = 0;
 };
 

@@ -1,10 +1,10 @@
-// The input drives a hostile LAN and a tampered receiver 0. The other receivers must still get
-// exactly the frames that were sent to them.
+// The input drives a hostile LAN and a tampered device 0. The other devices' requests and replies
+// must still arrive exactly as they were sent.
 
 #include <fuzzer/FuzzedDataProvider.h>
 #include <spdlog/spdlog.h>
 
-#include "testing/tls/simulated_fan_out.h"
+#include "testing/tls/simulated_replies.h"
 
 namespace codedlm::net {
 namespace {
@@ -32,8 +32,7 @@ bool TamperWithDatagram(FuzzedDataProvider& input, testing::SimulatedGroup& grou
   }
 }
 
-void RunScenario(FuzzedDataProvider input) {
-  spdlog::set_level(spdlog::level::off);
+void RunRequestScenario(FuzzedDataProvider input) {
   const auto seed = input.ConsumeIntegral<uint8_t>();
   testing::SimulatedFanOut fan_out(seed, /*carries_multicast=*/seed % 2 == 0);
   fan_out.group.delay.max += std::chrono::microseconds(input.ConsumeIntegral<uint8_t>() * 10);
@@ -54,10 +53,31 @@ void RunScenario(FuzzedDataProvider input) {
   }
 }
 
+void RunReplyScenario(FuzzedDataProvider input) {
+  testing::SimulatedReplies replies(input.ConsumeIntegral<uint8_t>());
+  replies.group.delay.max += std::chrono::microseconds(input.ConsumeIntegral<uint8_t>() * 10);
+  replies.group.filter = [&](uint32_t index, Bytes& datagram) {
+    return TamperWithDatagram(input, replies.group, index, datagram);
+  };
+  for (int step = 0; step < kMaxStepCount && input.remaining_bytes() > 0; ++step) {
+    if (input.ConsumeBool()) {
+      replies.SendFrame(input.ConsumeBool() ? 1 : 0, input.ConsumeIntegralInRange(0, 11'000));
+    } else {
+      Frame frame = EncodeReplyControl({});
+      frame.header.insert(0, input.ConsumeRandomLengthString());
+      replies.senders[0]->connections->SendFrame(0, std::move(frame));
+    }
+    replies.scheduler.RunFor(std::chrono::microseconds(input.ConsumeIntegral<uint8_t>() * 50));
+  }
+  CODEDLM_CHECK(replies.HasExactDelivery(1));
+}
+
 }  // namespace
 }  // namespace codedlm::net
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  codedlm::net::RunScenario({data, size});
+  spdlog::set_level(spdlog::level::off);
+  codedlm::net::RunRequestScenario({data, size});
+  codedlm::net::RunReplyScenario({data, size});
   return 0;
 }

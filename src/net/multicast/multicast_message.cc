@@ -48,13 +48,13 @@ Bytes AllocateDatagrams(uint32_t stream_id, uint64_t message_number, size_t tota
   return datagrams;
 }
 
-AeadNonce MakeEntryNonce(uint64_t message_number) {
+}  // namespace
+
+AeadNonce MakeMessageNonce(uint64_t message_number) {
   AeadNonce nonce{};
   std::memcpy(nonce.data(), &message_number, sizeof(message_number));
   return nonce;
 }
-
-}  // namespace
 
 std::optional<Datagram> ConsumeDatagram(ByteView& bytes) {
   DatagramHeader header;
@@ -83,7 +83,7 @@ Bytes EncodeProbe(uint32_t stream_id) {
 void RecipientCipher::SealEntry(uint64_t message_number, ByteView descriptor, const Entry& entry,
                                 std::span<uint8_t> sealed) {
   std::memcpy(sealed.data(), &entry, sizeof(entry));
-  cipher_.SealMessage(MakeEntryNonce(message_number), descriptor, sealed);
+  cipher_.SealMessage(MakeMessageNonce(message_number), descriptor, sealed);
 }
 
 std::optional<RecipientCipher::Entry> RecipientCipher::OpenEntry(uint64_t message_number,
@@ -91,7 +91,7 @@ std::optional<RecipientCipher::Entry> RecipientCipher::OpenEntry(uint64_t messag
                                                                  ByteView sealed) {
   std::array<uint8_t, kSealedBytes> message{};
   std::memcpy(message.data(), sealed.data(), message.size());
-  if (!cipher_.OpenMessage(MakeEntryNonce(message_number), descriptor, message)) {
+  if (!cipher_.OpenMessage(MakeMessageNonce(message_number), descriptor, message)) {
     return std::nullopt;
   }
   Entry entry;

@@ -49,6 +49,8 @@ std::optional<Datagram> ConsumeDatagram(ByteView& bytes);
 // Writes the size of `datagram.body` as body_bytes.
 void AppendDatagram(Bytes& bytes, Datagram datagram);
 
+AeadNonce MakeMessageNonce(uint64_t message_number);
+
 // Returns datagrams that are as hard to deliver as a message's, and carry nothing.
 Bytes EncodeProbe(uint32_t stream_id);
 

@@ -16,6 +16,7 @@ namespace codedlm::net {
 struct FanOutOptions {
   std::optional<UdpAddress> group;  // Without it, there is no multicast.
   bool uses_relays = false;
+  bool uses_reply_datagrams = false;  // Whether AddMulticastSender adds a ReplyReceiver.
 };
 
 // A Transport whose SendToMany puts one copy of a frame on the link, by UDP multicast, and keeps

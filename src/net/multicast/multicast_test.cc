@@ -287,7 +287,7 @@ TEST_P(FanOutSocketTest, SavesCopiesAndCarriesReplies) {
   testing::TestNetwork network;
   AsioEventLoop loop;
   testing::RecordingHandler sender_events;
-  FanOutOptions options{.uses_relays = true};
+  FanOutOptions options{.uses_relays = true, .uses_reply_datagrams = true};
   if (GetParam() == 1) options.group = DrawMulticastGroup(network.GetCoordinatorEndpoint().port);
   const auto sender = AddMulticastSender(
       loop, *CreateTlsTransport(loop, network.MakeCoordinatorOptions()), options);
@@ -314,9 +314,14 @@ TEST_P(FanOutSocketTest, SavesCopiesAndCarriesReplies) {
     }));
     EXPECT_TRUE(*handler.frames.back().payload == *frame.payload);
   }
-  receivers[1]->SendFrame(0, {"reply", nullptr});
-  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] { return !sender_events.frames.empty(); }));
-  EXPECT_EQ(sender_events.frames[0].header, "reply");
+  std::vector<Frame> replies;
+  for (const size_t size : {0, 1, 5000, 9000, 100'000, 3000}) {
+    receivers[1]->SendFrame(
+        0, replies.emplace_back(Frame{"reply", testing::MakeRandomPayload(size, size)}));
+  }
+  ASSERT_TRUE(
+      testing::RunLoopUntil(loop, [&] { return sender_events.frames.size() == replies.size(); }));
+  EXPECT_TRUE(std::ranges::equal(sender_events.frames, replies, testing::AreFramesEqual));
 }
 
 }  // namespace

@@ -9,6 +9,8 @@
 #include <random>
 
 #include "net/multicast/multicast_receiver.h"
+#include "net/multicast/reply_receiver.h"
+#include "net/multicast/reply_sender.h"
 #include "net/socket_poller.h"
 
 namespace codedlm::net {
@@ -29,6 +31,11 @@ sockaddr_in MakeSocketAddress(UdpAddress address) {
   return {AF_INET, htons(address.port), {htonl(address.address)}};
 }
 
+std::optional<uint32_t> FindRemoteAddress(const SocketTransport& connections, uint32_t peer_index) {
+  const std::optional<Ipv4Path> path = connections.FindIpv4Path(peer_index);
+  return path ? std::optional(path->remote_address) : std::nullopt;
+}
+
 // A non-blocking UDP socket, with a queue of what it has not yet taken. If it cannot be opened,
 // every operation on it fails.
 class UdpSocket final : public DatagramWriter {
@@ -41,7 +48,7 @@ class UdpSocket final : public DatagramWriter {
                 }) {}
 
   int GetDescriptor() const { return socket_.GetDescriptor(); }
-  void StartReading() { socket_.SetReadEnabled(true); }
+  void SetReadEnabled(bool is_enabled) { socket_.SetReadEnabled(is_enabled); }
   bool SetOption(int level, int name, const auto& value) {
     return setsockopt(GetDescriptor(), level, name, &value, sizeof(value)) == 0;
   }
@@ -123,8 +130,7 @@ class UdpSenderSocket final : public SenderSocket {
   }
 
   std::optional<uint32_t> FindPeerAddress(uint32_t peer_index) const override {
-    const std::optional<Ipv4Path> path = connections_.FindIpv4Path(peer_index);
-    return path ? std::optional(path->remote_address) : std::nullopt;
+    return FindRemoteAddress(connections_, peer_index);
   }
 
   DatagramWriter& GetWriter() override { return socket_; }
@@ -166,12 +172,13 @@ class UdpReceiverSocket final : public ReceiverSocket {
     if (!socket_.SetOption(SOL_SOCKET, SO_RCVBUFFORCE, kReceiveBufferBytes)) {
       socket_.SetOption(SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
     }
-    socket_.StartReading();
+    socket_.SetReadEnabled(true);
     return {};
   }
 
   uint16_t GetPort() const override { return port_; }
   void DeliverPendingDatagrams() override { ReadPackets(kMaxDrainingPackets); }
+  void SetReadEnabled(bool is_enabled) override { socket_.SetReadEnabled(is_enabled); }
   DatagramWriter& GetWriter() override { return socket_; }
 
  private:
@@ -196,6 +203,17 @@ class UdpReceiverSocket final : public ReceiverSocket {
   std::array<mmsghdr, kPacketsPerRead> packets_{};
 };
 
+ReceiverSocketOpener MakeSocketOpener(AsioEventLoop& loop, const SocketTransport& connections) {
+  return [&](uint32_t peer_index, std::optional<UdpAddress> group,
+             ReceiverSocket::Callback callback) -> Result<std::unique_ptr<ReceiverSocket>> {
+    const std::optional<Ipv4Path> path = connections.FindIpv4Path(peer_index);
+    if (!path) return Status(StatusCode::kUnavailable, "the connection does not use IPv4");
+    auto socket = std::make_unique<UdpReceiverSocket>(loop, std::move(callback));
+    CODEDLM_RETURN_IF_ERROR(socket->StartReceiving(group, *path));
+    return std::unique_ptr<ReceiverSocket>(std::move(socket));
+  };
+}
+
 }  // namespace
 
 UdpAddress DrawMulticastGroup(uint16_t port) {
@@ -207,24 +225,24 @@ UdpAddress DrawMulticastGroup(uint16_t port) {
 std::unique_ptr<Transport> AddMulticastSender(AsioEventLoop& loop,
                                               std::unique_ptr<SocketTransport> connections,
                                               const FanOutOptions& options) {
-  auto socket = std::make_unique<UdpSenderSocket>(loop, *connections);
-  return std::make_unique<MulticastSender>(loop, std::move(connections), std::move(socket),
-                                           options);
+  const SocketTransport& sockets = *connections;
+  std::unique_ptr<Transport> transport = std::move(connections);
+  if (options.uses_reply_datagrams) {
+    transport = std::make_unique<ReplyReceiver>(loop, std::move(transport),
+                                                MakeSocketOpener(loop, sockets));
+  }
+  return std::make_unique<MulticastSender>(
+      loop, std::move(transport), std::make_unique<UdpSenderSocket>(loop, sockets), options);
 }
 
 std::unique_ptr<Transport> AddMulticastReceiver(AsioEventLoop& loop,
                                                 std::unique_ptr<SocketTransport> connections) {
-  ReceiverSocketOpener open_socket =
-      [&loop, sockets = connections.get()](
-          uint32_t peer_index, std::optional<UdpAddress> group,
-          ReceiverSocket::Callback callback) -> Result<std::unique_ptr<ReceiverSocket>> {
-    const std::optional<Ipv4Path> path = sockets->FindIpv4Path(peer_index);
-    if (!path) return Status(StatusCode::kUnavailable, "the connection does not use IPv4");
-    auto socket = std::make_unique<UdpReceiverSocket>(loop, std::move(callback));
-    CODEDLM_RETURN_IF_ERROR(socket->StartReceiving(group, *path));
-    return std::unique_ptr<ReceiverSocket>(std::move(socket));
-  };
-  return std::make_unique<MulticastReceiver>(loop, std::move(connections), std::move(open_socket));
+  const SocketTransport& sockets = *connections;
+  auto replies = std::make_unique<ReplySender>(
+      loop, std::move(connections), MakeSocketOpener(loop, sockets),
+      [&sockets](uint32_t peer_index) { return FindRemoteAddress(sockets, peer_index); });
+  return std::make_unique<MulticastReceiver>(loop, std::move(replies),
+                                             MakeSocketOpener(loop, sockets));
 }
 
 }  // namespace codedlm::net

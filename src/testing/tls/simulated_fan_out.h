@@ -17,6 +17,10 @@ inline constexpr uint32_t kAllReceivers = (1 << kReceiverCount) - 1;
 
 inline constexpr net::UdpAddress kSimulatedGroup{0xefff0101, 7401};
 
+inline bool AreFramesEqual(const Frame& left, const Frame& right) {
+  return left.header == right.header && *left.payload == *right.payload;
+}
+
 // Delivers each datagram to each receiver separately, through `filter`. A receiver's address is its
 // index.
 struct SimulatedGroup {
@@ -28,6 +32,7 @@ struct SimulatedGroup {
     std::optional<uint32_t> FindPeerAddress(uint32_t peer) const override { return peer; }
     uint16_t GetPort() const override { return 40'000; }
     void DeliverPendingDatagrams() override {}
+    void SetReadEnabled(bool is_enabled) override { group.is_read_enabled = is_enabled; }
     net::DatagramWriter& GetWriter() override { return *this; }
     size_t GetQueuedBytes() const override { return 0; }
     void SendDatagrams(SharedBytes datagrams, std::vector<net::UdpAddress> destinations) override {
@@ -68,6 +73,7 @@ struct SimulatedGroup {
   Scheduler& scheduler;
   uint32_t receiver_count = kReceiverCount;
   bool carries_multicast = true;
+  bool is_read_enabled = true;  // Of the socket that has last changed it.
   std::optional<uint32_t> silent_relay;
   std::map<uint32_t, Duration> relay_delays;  // By the index of the relay.
   DurationRange delay{std::chrono::microseconds(100), std::chrono::microseconds(100)};
@@ -128,11 +134,7 @@ struct SimulatedFanOut {
     scheduler.RunFor(std::chrono::milliseconds(250));
     const SimulatedReceiver& receiver = *receivers[index];
     return receiver.disconnect_count == 0 &&
-           std::ranges::equal(receiver.frames, receiver.expected_frames,
-                              [](const Frame& left, const Frame& right) {
-                                return left.header == right.header &&
-                                       *left.payload == *right.payload;
-                              });
+           std::ranges::equal(receiver.frames, receiver.expected_frames, AreFramesEqual);
   }
 
   Scheduler scheduler;
