@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "base/random.h"
@@ -18,6 +20,8 @@ constexpr int kWeightFractionBits = 30;
 constexpr uint64_t kLnOf2 = 2977044472;  // In units of 2^-32.
 // Up to this rank, one pass with a heap is faster than a selection in a copy of all logits.
 constexpr size_t kMaxHeapRank = 256;
+
+constexpr int kGeometricStepCount = 6;
 
 int32_t SaturateLogit(int64_t value) {
   return static_cast<int32_t>(std::clamp(value, -kMaxLogit, kMaxLogit));
@@ -38,16 +42,34 @@ int64_t ComputeLogOfWeightSum(uint64_t sum) {
 }
 
 // Returns the largest threshold for which the weights at or above it hold `top_p` of the total.
-// A search over the bits of the threshold vectorizes, and a sort would not.
+// A binary search vectorizes, and a sort would not. Its result does not depend on the pivots.
 uint32_t FindNucleusThreshold(std::span<const uint32_t> weights, uint32_t top_p) {
   if (top_p >= SamplingParameters::kOne) return 0;
   const Uint128 scaled_mass = Uint128{kernels::SumWeightsAtLeast(weights, 0)} * top_p;
-  const uint64_t required_mass = static_cast<uint64_t>(scaled_mass / SamplingParameters::kOne) + 1;
-  uint32_t threshold = 0;
-  for (uint32_t bit = 1U << 30; bit != 0; bit >>= 1) {
-    if (kernels::SumWeightsAtLeast(weights, threshold | bit) >= required_mass) threshold |= bit;
+  uint64_t required_mass = static_cast<uint64_t>(scaled_mass / SamplingParameters::kOne) + 1;
+  // The weights from `low` on have the required mass, and those from `high` on do not.
+  uint32_t low = 0;
+  uint32_t high = 1U << 31;
+  uint64_t high_mass = 0;
+  const auto bisect_range = [&](uint32_t pivot) {
+    const uint64_t mass = kernels::SumWeightsAtLeast(weights, pivot);
+    (mass >= required_mass ? low : high) = pivot;
+    if (mass < required_mass) high_mass = mass;
+  };
+  // Weights are exponentials, so geometric means soon leave few of them within the range.
+  for (int step = 0; step < kGeometricStepCount && high - low > 1; ++step)
+    bisect_range(
+        std::clamp(static_cast<uint32_t>(std::sqrt((low + 1.0) * high)), low + 1, high - 1));
+  Buffer<uint32_t> candidates(weights.size());
+  size_t candidate_count = 0;
+  for (const uint32_t weight : weights) {
+    candidates[candidate_count] = weight;
+    candidate_count += weight - low < high - low ? 1 : 0;
   }
-  return threshold;
+  weights = std::span(candidates).first(candidate_count);
+  required_mass -= high_mass;
+  while (high - low > 1) bisect_range(std::midpoint(low, high));
+  return low;
 }
 
 }  // namespace

@@ -3,6 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <numeric>
+
+#include "base/random.h"
+#include "kernels/fixed_point_softmax.h"
 
 namespace codedlm::sampling {
 namespace {
@@ -52,6 +56,31 @@ TEST(SamplerTest, TopPKeepsTheSmallestSufficientSet) {
 TEST(SamplerTest, TopPKeepsEqualWeightsTogether) {
   EXPECT_THAT(MeasureFrequencies({0.4, 0.2, 0.4}, {.top_p = kOne / 10}),
               Pointwise(DoubleNear(0.01), {0.5, 0.0, 0.5}));
+}
+
+TEST(SamplerTest, TopPEqualsASearchOfTheSortedWeights) {
+  SplitMix64 random(1);
+  for (uint32_t position = 0; position < 5000; ++position) {
+    std::vector<int32_t> logits(1 + random.DrawBelow(300));
+    const uint64_t range = uint64_t{1} << random.DrawBelow(23);
+    for (int32_t& logit : logits) logit = static_cast<int32_t>(random.DrawBelow(range));
+    const SamplingParameters sampling{.top_p = static_cast<uint32_t>(random.DrawBelow(kOne))};
+    std::vector<uint32_t> weights(logits.size());
+    kernels::ComputeSamplingWeights(logits, sampling.temperature, weights);
+
+    std::vector<uint32_t> sorted = weights;
+    std::ranges::sort(sorted, std::greater());
+    const uint64_t total = std::accumulate(sorted.begin(), sorted.end(), uint64_t{0});
+    auto threshold = sorted.begin();
+    for (uint64_t mass = *threshold; mass <= total * sampling.top_p / kOne;) mass += *++threshold;
+    std::vector<uint64_t> sums;
+    for (const uint32_t weight : weights)
+      sums.push_back((sums.empty() ? 0 : sums.back()) + (weight >= *threshold ? weight : 0));
+    const auto target = static_cast<uint64_t>(
+        __uint128_t{SplitMix64::ComputeOutput(sampling.seed, position)} * sums.back() >> 64);
+    ASSERT_EQ(Sampler().SampleToken(logits, sampling, position),
+              std::ranges::upper_bound(sums, target) - sums.begin());
+  }
 }
 
 TEST(SamplerTest, SmallestTemperatureHandlesExtremeLogits) {
