@@ -15,6 +15,14 @@ bool HasUncomparedShare(const SharePiece& piece, const CheckedResult& result) {
   return has_share;
 }
 
+// A piece has waited for the others, or has arrived on another core. The decoder reads its parts
+// out of order, and they are too short for the CPU's own prefetching.
+void PrefetchValues(const SharePiece& piece) {
+  constexpr size_t kMaxPrefetchBytes = 4096;
+  for (size_t offset = 0; offset < std::min(piece.values.size(), kMaxPrefetchBytes); offset += 64)
+    __builtin_prefetch(&piece.values[offset]);
+}
+
 }  // namespace
 
 ShareVerdict ShareCollector::CollectPieces(const TileLayout& layout,
@@ -94,6 +102,7 @@ SlotMask ShareCollector::LoadPieces(std::span<const SharePiece> pieces, SlotMask
   wide_shares_.clear();
   SlotMask malformed_slots = 0;
   for (const SharePiece& piece : pieces) {
+    if (&piece != &pieces.back()) PrefetchValues((&piece)[1]);
     if (!HasSlot(excluded_slots, piece.slot) && !LoadPiece(piece))
       malformed_slots |= MakeSlotMask(piece.slot);
   }

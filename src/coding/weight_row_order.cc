@@ -49,7 +49,25 @@ size_t WeightRowOrder::CountChannels(size_t row_count) const {
 
 void WeightRowOrder::GatherChannels(std::span<const int32_t> result, size_t first_channel,
                                     std::span<int32_t> gate, std::span<int32_t> up) const {
-  for (size_t offset = 0; offset < gate.size(); offset += kRunLength) {
+  // Whole runs of whole turns, which are all but the last few, need no division.
+  const size_t run = 2 * first_channel / kRunLength;
+  size_t turn_row = run / segment_count_ * kRunLength;
+  size_t segment = run % segment_count_;
+  const auto copy_run = [&](int32_t* values) {
+    std::memcpy(values, &result[segment * segment_length_ + turn_row],
+                kRunLength * sizeof(int32_t));
+    if (++segment < segment_count_) return;
+    segment = 0;
+    turn_row += kRunLength;
+  };
+  size_t offset = 0;
+  for (; offset + kRunLength <= gate.size() &&
+         turn_row + (segment + 1 < segment_count_ ? 1 : 2) * kRunLength <= segment_length_;
+       offset += kRunLength) {
+    copy_run(&gate[offset]);
+    copy_run(&up[offset]);
+  }
+  for (; offset < gate.size(); offset += kRunLength) {
     const size_t channel = first_channel + offset;
     const size_t count = std::min(kRunLength, gate.size() - offset);
     GatherEntries(result, 2 * channel, gate.subspan(offset, count));
@@ -60,15 +78,6 @@ void WeightRowOrder::GatherChannels(std::span<const int32_t> result, size_t firs
 
 void WeightRowOrder::GatherEntries(std::span<const int32_t> result, size_t index,
                                    std::span<int32_t> values) const {
-  const auto run = static_cast<uint32_t>(index / kRunLength);
-  const size_t first_turn_row = run / static_cast<uint32_t>(segment_count_) * kRunLength;
-  if (values.size() == kRunLength && index % kRunLength == 0 &&
-      first_turn_row + kRunLength <= segment_length_) {
-    const size_t segment = run % static_cast<uint32_t>(segment_count_);
-    std::memcpy(values.data(), &result[segment * segment_length_ + first_turn_row],
-                kRunLength * sizeof(int32_t));
-    return;
-  }
   for (int32_t& value : values) {
     const size_t turn_row = index / (kRunLength * segment_count_) * kRunLength;
     const size_t turn_length = std::min(kRunLength, segment_length_ - turn_row);

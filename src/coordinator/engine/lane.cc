@@ -64,6 +64,11 @@ void Lane::SubmitBlocks() {
   Bytes encoded_input;
   Bytes values;
   const uint32_t part_count = (end_block - submitted_count_) * row_count;
+  const size_t max_bytes =
+      size_t{part_count} *
+      services_.model.GetConfig().GetInputBlock(next_matrix_index_ - 1, 0).column_count;
+  encoded_input.reserve(max_bytes);
+  values.reserve(max_bytes);
   for (; submitted_count_ < end_block; ++submitted_count_) {
     for (const RowGroup* group : round_groups_)
       group->AppendInputBlock(submitted_count_, encoded_input, values);

@@ -449,6 +449,8 @@ void RoundRunner::HandleVerdict(const RoundPointer& round, size_t group_index,
   verifier_.StartVerifications(round);
   if (is_accepted) round->spec.on_accepted();
   if (is_newly_consumed && round->spec.on_consumed) round->spec.on_consumed(group_index);
+  // Freeing the replies takes as long as sending the next input, so it comes afterwards.
+  if (is_accepted) TrimAcceptedRounds();
 }
 
 // Does nothing until every group has been consumed.
@@ -490,7 +492,6 @@ void RoundRunner::AcceptRound(const RoundPointer& round) {
   meter_.RecordAcceptance(*round);
   active_rounds_.erase(attempt.id);
   round->state = RoundState::kAccepted;
-  TrimAcceptedRounds();
   accepted_rounds_.push_back(round);
 }
 
@@ -504,7 +505,7 @@ void RoundRunner::TrimAcceptedRounds() {
   };
   size_t byte_count = 0;
   for (const RoundPointer& round : accepted_rounds_) byte_count += count_bytes(round);
-  while (accepted_rounds_.size() >= kMaxAcceptedRoundCount || byte_count > kMaxAcceptedBytes) {
+  while (accepted_rounds_.size() > (byte_count > kMaxAcceptedBytes ? 1 : kMaxAcceptedRoundCount)) {
     byte_count -= count_bytes(accepted_rounds_.front());
     accepted_rounds_.pop_front();
   }
