@@ -5,8 +5,9 @@
 namespace codedlm::coordinator {
 namespace {
 
-// A round whose results have fewer values is verified on the loop's thread.
-constexpr size_t kMinWorkerValueCount = 2048;
+// A round whose results have fewer values is verified on the loop's thread, whose cache has its
+// replies. That includes a lone row's short rounds, during which the loop has nothing else to do.
+constexpr size_t kMinWorkerValueCount = 8192;
 
 void ReportDamagedShares(Round& round, coding::SlotMask slots) {
   if (round.spec.damage == nullptr) return;

@@ -49,8 +49,11 @@ RoundSpec WeightRoundFactory::MakeSpec(const proto::RoundRequest& request, uint3
   work.set_has_input_blocks(spec.input_layout.block_count > 1);
   work.set_is_streamed(GetRowOrder(matrix_index).IsInterleaved());
 
-  uint64_t group_count =
-      std::max<uint64_t>(1, uint64_t{row_count} * shape.row_count / tuning_.min_group_value_count);
+  // The last group's task ends the round, so each thread gets one, down to a quarter of the size.
+  const uint64_t value_count = uint64_t{row_count} * shape.row_count;
+  uint64_t group_count = std::max<uint64_t>(
+      {1, value_count / tuning_.min_group_value_count,
+       std::min<uint64_t>(thread_count_, 4 * value_count / tuning_.min_group_value_count)});
   // Each tile of a streamed group is a task, and those run one after the other.
   if (work.is_streamed()) {
     group_count = std::clamp<uint64_t>(
