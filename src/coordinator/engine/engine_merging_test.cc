@@ -117,6 +117,25 @@ TEST_F(EngineMergingTest, PausedOwnerDelaysTheOthersByAFractionOfOnePassAndRejoi
   EXPECT_THAT(accused_slots_, IsEmpty());
 }
 
+// The stall comes after the owners' last predictions of when their passes end.
+TEST_F(EngineMergingTest, OwnersStayInStepAfterAStallAtTheEndOfAPass) {
+  StartRecordedStation();
+  StartAnswers(30);
+  WaitForTokens("0.0", 9);
+  for (int count = 0; count < 4; ++count) {
+    requests_.clear();
+    WaitUntil([&] {
+      return !requests_.empty() && requests_.back().message.weights().matrix_index() == 92;
+    });
+    for (auto& [slot, node] : devices_) node->loop.PauseTasks();
+    scheduler_.RunFor(25ms);
+    for (auto& [slot, node] : devices_) node->loop.ResumeTasks();
+    WaitForTokens("0.0", answers_["0.0"].size() + 1);
+    ExpectMergedPasses();
+  }
+  ExpectReferenceAnswers();
+}
+
 TEST_F(EngineMergingTest, SlowOwnerIsLeftBehind) {
   StartStation();
   StartAnswers(30);

@@ -17,6 +17,7 @@ constexpr double kWaitFraction = 0.1;
 constexpr double kMaxWaitPassFraction = 0.55;
 // A peer may be this fraction of a pass later than it has predicted.
 constexpr double kLatenessPassFraction = 0.08;
+static_assert(kLatenessPassFraction < kWaitFraction);
 constexpr double kMaxPassTimeRatio = 1.5;
 // The devices close the distance to a peer that has started this long ago.
 constexpr Duration kStartWindow = std::chrono::milliseconds(10);
@@ -61,6 +62,7 @@ std::optional<MergePlan> LaneMerger::TryStartPass(uint32_t row_count) {
   }
   budget_.RecordWait(now, now - std::exchange(state_time_, now));
   state_ = State::kRunning;
+  for (Peer& peer : peers_) peer.was_in_last_pass = IsAtStart(peer);
   SendNotice(std::max<Duration>(pass_time_, microseconds(1)), true);
   return MakePlan();
 }
@@ -85,7 +87,8 @@ void LaneMerger::Withdraw() {
 void LaneMerger::OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
                                       const SharedBytes& /*payload*/) {
   if (!message.has_pass_notice()) return;
-  peers_[peer] = {message.pass_notice(), loop_.GetTime()};
+  peers_[peer].notice = message.pass_notice();
+  peers_[peer].notice_time = loop_.GetTime();
   if (state_ == State::kWaiting) on_wake_();
 }
 
@@ -108,14 +111,19 @@ bool LaneMerger::IsAtStart(const Peer& peer) const {
 }
 
 TimePoint LaneMerger::FindWaitEnd() const {
+  const Duration lateness = ScaleDuration(pass_time_, kLatenessPassFraction);
   TimePoint end_time;
   for (const Peer& peer : peers_) {
     const TimePoint ready_time =
         peer.notice_time + microseconds(peer.notice.remaining_microseconds());
-    if (!IsCompatible(peer) || IsAtStart(peer) || ready_time > wait_deadline_) continue;
-    end_time = std::max(end_time, ready_time + ScaleDuration(pass_time_, kLatenessPassFraction));
+    if (!IsCompatible(peer) || IsAtStart(peer)) continue;
+    // The devices have kept this peer in step, whatever it has predicted. This wait is within
+    // kWaitFraction by itself, and the debt of the wait that formed the merge must not end it.
+    if (peer.was_in_last_pass) end_time = std::max(end_time, state_time_ + lateness);
+    if (ready_time <= wait_deadline_)
+      end_time = std::max(end_time, std::min(ready_time + lateness, wait_deadline_));
   }
-  return std::min(end_time, wait_deadline_);
+  return end_time;
 }
 
 MergePlan LaneMerger::MakePlan() const {

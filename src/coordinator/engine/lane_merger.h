@@ -37,6 +37,7 @@ class LaneMerger final : private CoordinatorObserver {
   struct Peer {
     proto::PassNotice notice;
     TimePoint notice_time;
+    bool was_in_last_pass = false;  // Whether it started together with this owner's last pass.
   };
 
   void OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
