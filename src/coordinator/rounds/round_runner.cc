@@ -450,7 +450,7 @@ void RoundRunner::HandleVerdict(const RoundPointer& round, size_t group_index,
   if (is_accepted) round->spec.on_accepted();
   if (is_newly_consumed && round->spec.on_consumed) round->spec.on_consumed(group_index);
   // Freeing the replies takes as long as sending the next input, so it comes afterwards.
-  if (is_accepted) TrimAcceptedRounds();
+  TrimAcceptedRounds();
 }
 
 // Does nothing until every group has been consumed.
