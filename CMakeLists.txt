@@ -58,6 +58,7 @@ set(modules
     coordinator/provisioning coordinator/engine coordinator/fleet coordinator/health
     coordinator/remediation coordinator/models coordinator/registry coordinator/self_check
     coordinator/sizing
+  batch
   client
   admin
   api/pages api

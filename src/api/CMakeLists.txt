@@ -1,5 +1,5 @@
 codedlm_add_module(api
-  DEPENDS codedlm_admin codedlm_answer codedlm_boards codedlm_coding codedlm_cooperative
+  DEPENDS codedlm_admin codedlm_answer codedlm_batch codedlm_boards codedlm_coding codedlm_cooperative
           codedlm_schema codedlm_health
           codedlm_http codedlm_log codedlm_model codedlm_models codedlm_net codedlm_pages
           codedlm_registry codedlm_remediation codedlm_request codedlm_sampling codedlm_state codedlm_station

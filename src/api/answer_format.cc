@@ -16,12 +16,14 @@ Json FormatUsage(const coordinator::RequestRecord& record) {
 
 Json FormatEnvelope(const coordinator::ServedModel& model, const coordinator::RequestRecord& record,
                     std::string_view object) {
-  return {{"id", record.id},
-          {"object", object},
-          {"created", record.created_unix_seconds},
-          {"model", model.name},
-          {"system_fingerprint", coordinator::FormatModelFingerprint(record.model_digest)},
-          {"seed", record.spec.parameters.sampling.seed}};
+  Json envelope = {{"id", record.id},
+                   {"object", object},
+                   {"created", record.created_unix_seconds},
+                   {"model", model.name},
+                   {"system_fingerprint", coordinator::FormatModelFingerprint(record.model_digest)},
+                   {"seed", record.spec.parameters.sampling.seed}};
+  if (record.spec.is_background) envelope["service_tier"] = "flex";
+  return envelope;
 }
 
 Json FormatChunkEnvelope(const coordinator::ServedModel& model,

@@ -19,7 +19,8 @@ std::string NormalizePath(const std::string& path) {
   if (rest.ends_with('/')) rest.remove_suffix(1);
   const bool is_sdk_path = rest == "/chat/completions" || rest == "/completions" ||
                            rest == "/models" || rest.starts_with("/models/") ||
-                           rest.starts_with("/responses") || rest.starts_with("/messages");
+                           rest.starts_with("/responses") || rest.starts_with("/messages") ||
+                           rest.starts_with("/files") || rest.starts_with("/batches");
   return is_sdk_path ? fmt::format("/v1{}", rest) : path;
 }
 
@@ -59,6 +60,8 @@ ApiHandler::ApiHandler(EventLoop& loop, TaskRunner& worker, coordinator::Request
   AddRequestRoutes(context_, routes_);
   AddContinuationRoutes(context_, routes_);
   AddTokenRoutes(context_, routes_);
+  AddFileRoutes(context_, routes_);
+  AddBatchRoutes(context_, routes_);
   AddStationRoutes(context_, routes_);
   AddKeyRoutes(context_, routes_);
   AddOperationRoutes(context_, routes_);

@@ -34,6 +34,9 @@ class ApiHandler final : public net::HttpHandler {
                     const std::string& client_address, CheckCallback on_checked) override;
   void HandleRequest(net::HttpRequest request,
                      std::shared_ptr<net::HttpResponder> responder) override;
+  std::optional<size_t> FindBodyLimit(const net::HttpRequest& request) const override {
+    return FindUploadLimit(request);
+  }
   bool AllowsHalfClose(const net::HttpRequest& request) const override;
   net::HttpResponse MakeProtocolError(unsigned status, std::string message) override;
 

@@ -53,6 +53,11 @@ class MockRequestLog : public coordinator::RequestLog {
   MOCK_METHOD(coordinator::NodeRecord, GetNodeRecord, (coordinator::NodeKey), (const, override));
   MOCK_METHOD(void, UpdateSpec, (coordinator::SpecUpdate, StatusCallback), (override));
   MOCK_METHOD(const std::string&, GetSpecText, (), (const, override));
+  MOCK_METHOD(const coordinator::StationState&, GetState, (), (const, override));
+  MOCK_METHOD(bool, IsAssigner, (), (const, override));
+  MOCK_METHOD(void, CommitUserChange, (const std::string&, coordinator::Mutation, StatusCallback),
+              (override));
+  MOCK_METHOD(void, ReloadMirror, (), (override));
   MOCK_METHOD(void, SynchronizeMirror, (StatusCallback), (override));
   MOCK_METHOD(Status, CheckStoreAccess, (), (const, override));
   MOCK_METHOD(coordinator::StationStatus, GetStationStatus, (), (const, override));

@@ -105,7 +105,9 @@ Result<ParsedRequest> ParseRequest(const RouteCall& call, request::ApiDialect di
           answer::EncodeResponseOptions(request.response) + request::EncodeDialect(dialect),
       // The client of such a call learns the request's id only with the answer.
       .is_bound_to_connection = !request.response.is_streamed &&
-                                net::GetHeader(call.request.headers, "idempotency-key").empty()};
+                                net::GetHeader(call.request.headers, "idempotency-key").empty(),
+      .is_background = request.is_background || !call.batch_id.empty(),
+      .batch_id = call.batch_id};
   SetMinClusterVersion(spec);
   return ParsedRequest{std::move(spec), request.has_flexible_limit};
 }
@@ -411,6 +413,7 @@ void SetMinClusterVersion(coordinator::RequestSpec& spec) {
 }
 
 bool RejectRevokedKey(const ApiContext& context, const RouteCall& call) {
+  if (!call.batch_id.empty()) return false;  // A revocation cancels the batch.
   std::optional<net::HttpResponse> refusal = context.find_key_refusal(call.request);
   if (!refusal) return false;
   call.responder->SendResponse(*std::move(refusal));

@@ -84,6 +84,7 @@ class ResponsesFormatter final : public DialectFormatter {
                      {"incomplete_details", nullptr},
                      {"output", output_},
                      {"seed", record.spec.parameters.sampling.seed}};
+    if (record.spec.is_background) response["service_tier"] = "flex";
     response.update(FormatToolMembers(record));
     return response;
   }

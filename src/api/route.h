@@ -26,6 +26,7 @@ struct ApiContext {
   // Returns the 401 response if the mirror no longer shows the request's key as valid. A route
   // calls it after each wait for the store, which may have delivered the key's revocation.
   std::function<std::optional<net::HttpResponse>(const net::HttpRequest&)> find_key_refusal;
+  CallbackGuard guard;
 };
 
 struct RouteCall {
@@ -33,6 +34,7 @@ struct RouteCall {
   std::string path_argument;  // What the pattern's wildcard matched; any bytes.
   std::string user;           // Empty for a public route.
   std::shared_ptr<net::HttpResponder> responder;
+  std::string batch_id;  // Set if the station makes the call for a line of a batch, without a key.
 };
 
 enum class Access { kPublic, kUser, kAdministrator };
@@ -49,6 +51,9 @@ struct Route {
   // Whether the administrator's last known key may write through it while the store is unavailable.
   bool works_without_store = false;
 };
+
+// Returns the limit of an upload's body, or nullopt for another request.
+std::optional<size_t> FindUploadLimit(const net::HttpRequest& request);
 
 // Returns the API key of `request`, which may also be in `x-api-key`, or an empty string.
 std::string_view GetBearerToken(const net::HttpRequest& request);
@@ -69,6 +74,9 @@ bool RejectRevokedKey(const ApiContext& context, const RouteCall& call);
 void AddRequestRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddContinuationRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddTokenRoutes(ApiContext& context, std::vector<Route>& routes);
+// Also starts the runner of batches, which calls the routes of AddRequestRoutes in `routes`.
+void AddBatchRoutes(ApiContext& context, std::vector<Route>& routes);
+void AddFileRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddStationRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddKeyRoutes(ApiContext& context, std::vector<Route>& routes);
 void AddOperationRoutes(ApiContext& context, std::vector<Route>& routes);

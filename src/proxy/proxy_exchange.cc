@@ -28,6 +28,11 @@ bool IsSubmission(const net::HttpRequest& request) {
                                       path.ends_with("/responses") || path.ends_with("/messages"));
 }
 
+bool IsBatchCall(const net::HttpRequest& request) {
+  return request.path.find("/files") != std::string::npos ||
+         request.path.find("/batches") != std::string::npos;
+}
+
 // No blank line follows a comment, because OpenAI's Python client would take it as an empty event.
 std::string FormatEvent(const client::StreamEvent& event) {
   if (event.is_comment) return fmt::format(": {}\n", event.data);
@@ -62,7 +67,8 @@ ProxyExchange::ProxyExchange(EventLoop& loop, client::StationClient client,
 client::FailoverOptions ProxyExchange::MakeFailoverOptions(const net::HttpRequest& request) {
   const bool waits_for_station = IsSubmission(request) || request.path.ends_with("/stream");
   client::FailoverOptions options{
-      .retry_timeout = waits_for_station ? options_.retry_timeout : Duration(),
+      .retry_timeout =
+          waits_for_station || IsBatchCall(request) ? options_.retry_timeout : Duration(),
       .on_notice =
           [](std::string_view notice) {
             spdlog::warn("{}", client::ReplaceControlCharacters(notice));
@@ -91,7 +97,7 @@ client::FailoverOptions ProxyExchange::MakeFailoverOptions(const net::HttpReques
 void ProxyExchange::ForwardRequest(net::HttpRequest request) {
   RemoveConnectionHeaders(request.headers);
   // A non-streaming call gets no key, so the station cancels it when its connection closes.
-  if (IsSubmission(request) && HasTrueMember(request.body, "stream")) {
+  if (IsBatchCall(request) || (IsSubmission(request) && HasTrueMember(request.body, "stream"))) {
     request.headers.try_emplace("idempotency-key", client::DrawIdempotencyKey());
   }
   if (request.method == "POST" && request.path == "/v1/keys")

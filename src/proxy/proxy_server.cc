@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "api/json_response.h"
+#include "api/route.h"
 #include "net/asio_event_loop.h"
 #include "proxy/proxy_exchange.h"
 
@@ -81,6 +82,10 @@ class ProxyHandler final : public net::HttpHandler {
           429, fmt::format("the proxy has {} open requests, and cannot start another: {}",
                            exchanges_.size(), error.what())));
     }
+  }
+
+  std::optional<size_t> FindBodyLimit(const net::HttpRequest& request) const override {
+    return api::FindUploadLimit(request);
   }
 
   net::HttpResponse MakeProtocolError(unsigned status, std::string message) override {

@@ -191,7 +191,8 @@ Result<CompletionRequest> ParseCompletionRequest(std::string_view body,
   if (const Json& model = reader.ReadValue("model"); !model.is_null() && !model.is_string()) {
     return MakeParameterError("model", "a string", model);
   }
-  CompletionRequest request{.end_user = ReadEndUser(reader)};
+  CompletionRequest request{.is_background = reader.ReadValue("service_tier") == "flex",
+                            .end_user = ReadEndUser(reader)};
   CODEDLM_ASSIGN_OR_RETURN(request.parameters,
                            ReadInferenceParameters(reader, codec, is_chat, options.default_seed));
   CODEDLM_ASSIGN_OR_RETURN(request.response, ReadResponseOptions(reader, is_chat));

@@ -23,6 +23,7 @@ struct CompletionRequest {
   answer::ResponseOptions response;
   // Whether the client left max_token_count to the server, which may then lower it further.
   bool has_flexible_limit = false;
+  bool is_background = false;  // The body has the service tier "flex".
   // The members of the body that tell apart the end users of one API key, as a JSON object. Empty
   // if it has none.
   std::string end_user;

@@ -13,7 +13,7 @@ const Json& GetNeutralValues() {
     "n_keep": "any", "num_batch": "any", "num_ctx": "any", "num_gpu": "any", "num_keep": "any",
     "num_thread": "any", "parallel_tool_calls": "any", "priority": "any",
     "prompt_cache_key": "any", "prompt_cache_options": "any", "prompt_cache_retention": "any",
-    "request_id": "any", "return_progress": "any", "service_tier": "any", "store": "any",
+    "request_id": "any", "return_progress": "any", "store": "any",
     "timings_per_token": "any", "use_mlock": "any", "use_mmap": "any",
     "chat_id": "any", "conversation_id": "any", "id": "any", "session_id": "any", "usage": "any",
 

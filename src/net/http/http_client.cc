@@ -78,7 +78,7 @@ class Call final : public HttpCall {
                          const std::function<bool()>& should_keep_waiting) {
     http::request<http::string_body> message;
     message.method_string(request.method);
-    message.target(request.path);
+    message.target(request.path + request.query);
     message.set(http::field::host, FormatEndpoint(url_.endpoint));
     for (const auto& [name, value] : request.headers) message.set(name, value);
     message.body() = request.body;

@@ -104,6 +104,7 @@ class Connection final : public HttpConnection, public std::enable_shared_from_t
   bool supports_chunks_ = false;
   bool allows_half_close_ = false;
   bool omits_body_ = false;
+  size_t max_body_bytes_ = 0;      // Of the current request.
   bool is_reset_pending_ = false;  // A stream without chunks was aborted.
 
   std::string queued_output_;
@@ -235,7 +236,7 @@ void Connection::ReadHeader() {
   omits_body_ = false;
   parser_.emplace();
   parser_->header_limit(context_.limits.max_header_bytes);
-  parser_->body_limit(context_.limits.max_body_bytes);
+  parser_->body_limit(UINT64_MAX);  // OnHeader sets it.
   // Also bounds chunk extensions and trailers, which the parser's limits do not cover.
   input_.max_size(4 * size_t{context_.limits.max_header_bytes});
   UseStream([&](auto& stream) {
@@ -250,6 +251,7 @@ void Connection::CopyRequestHeader() {
   omits_body_ = message.method() == http::verb::head;
   request_ = {.method = omits_body_ ? "GET" : std::string(message.method_string()),
               .path = message.target().substr(0, message.target().find('?'))};
+  request_.query = message.target().substr(request_.path.size());
   for (const auto& field : message) {
     request_.headers.emplace(boost::algorithm::to_lower_copy(std::string(field.name_string())),
                              field.value());
@@ -275,6 +277,11 @@ void Connection::OnHeader(ErrorCode error, size_t /*size*/) {
   ConfirmDelivery();
   idle_start_time_ = context_.loop.GetTime();
   CopyRequestHeader();
+  max_body_bytes_ =
+      context_.handler.FindBodyLimit(request_).value_or(context_.limits.max_body_bytes);
+  if (parser_->content_length().value_or(0) > max_body_bytes_)
+    return HandleReadError(http::error::body_limit);
+  parser_->body_limit(max_body_bytes_);
   SetTimeout(context_.limits.body_timeout);
   context_.handler.CheckHeaders(request_, !parser_->is_done(), client_address_,
                                 [self = shared_from_this()](std::optional<HttpResponse> refusal) {
@@ -331,7 +338,7 @@ void Connection::HandleReadError(ErrorCode error) {
       error != http::error::end_of_stream && error != http::error::partial_message;
   if (error == http::error::body_limit) {
     RefuseRequest(handler.MakeProtocolError(
-        413, fmt::format("the request body exceeds {} bytes", context_.limits.max_body_bytes)));
+        413, fmt::format("the request body exceeds {} bytes", max_body_bytes_)));
   } else if (error == http::error::header_limit) {
     RefuseRequest(handler.MakeProtocolError(
         431, fmt::format("the request headers exceed {} bytes", context_.limits.max_header_bytes)));

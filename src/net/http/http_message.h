@@ -28,6 +28,7 @@ struct HttpRequest {
   std::shared_ptr<void> body_reservation;
   // On a server that asks for one: the certificate whose key the client has proved to hold.
   std::shared_ptr<x509_st> client_certificate;
+  std::string query;  // What follows the path: empty, or starting with "?".
 };
 
 struct HttpResponse {

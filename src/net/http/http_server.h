@@ -69,6 +69,10 @@ class HttpHandler {
   // a response to refuse the request. `request` is valid only until this method returns.
   virtual void CheckHeaders(const HttpRequest& request, bool has_body,
                             const std::string& client_address, CheckCallback on_checked) = 0;
+  // Replaces HttpLimits::max_body_bytes for `request`, which has only its headers.
+  virtual std::optional<size_t> FindBodyLimit(const HttpRequest& /*request*/) const {
+    return std::nullopt;
+  }
   // A HEAD request arrives as GET.
   virtual void HandleRequest(HttpRequest request, std::shared_ptr<HttpResponder> responder) = 0;
   // Whether `request` gets its response even if the client closes its sending side meanwhile.

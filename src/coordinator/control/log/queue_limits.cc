@@ -81,14 +81,16 @@ Status CheckQueueLimits(const RequestLogOptions& options, const StationState& st
     total_count += readers.IsUnread(waiting->id) ? 0 : 1;
     user_count += waiting->spec.user == request.spec.user ? 1 : 0;
   }
-  if (total_count > options.max_queued_requests) {
+  // Background requests leave half of each limit to the others.
+  const uint32_t divisor = request.spec.is_background ? 2 : 1;
+  if (total_count > options.max_queued_requests / divisor) {
     return MakeError(StatusCode::kResourceExhausted, "the queue is full: {} requests are waiting",
-                     options.max_queued_requests);
+                     options.max_queued_requests / divisor);
   }
-  if (user_count > options.max_queued_requests_per_user) {
+  if (user_count > options.max_queued_requests_per_user / divisor) {
     return MakeError(StatusCode::kResourceExhausted,
                      "this user has the maximum of {} waiting requests",
-                     options.max_queued_requests_per_user);
+                     options.max_queued_requests_per_user / divisor);
   }
   return {};
 }
@@ -97,7 +99,7 @@ Status CheckProtectedBytes(const RequestLogOptions& options, const StationState&
                            store::Revision loaded_revision, TimePoint time,
                            const PendingSubmissions& pending_submissions,
                            const RequestRecord& request) {
-  uint64_t total_bytes = 0;
+  uint64_t total_bytes = state.GetBatchValues().GetTotals(kBatchPrefix).charged_bytes;
   uint64_t user_bytes = 0;
   const auto add_bytes = [&](const std::string& user, uint64_t bytes) {
     total_bytes += bytes;

@@ -237,6 +237,18 @@ class ReplicatedRequestLog final : public RequestLog {
     return mirror_.GetState().GetNodeRecord(node);
   }
 
+  const StationState& GetState() const override { return mirror_.GetState(); }
+
+  bool IsAssigner() const override { return peers_.IsAssigner(); }
+
+  void CommitUserChange(const std::string& user, Mutation mutation,
+                        StatusCallback on_done) override {
+    RequireSameApiKey(mirror_.GetState(), user, mutation);
+    CommitUserMutation(std::move(mutation), std::move(on_done));
+  }
+
+  void ReloadMirror() override { mirror_.ReloadAfterDamage(); }
+
   void SynchronizeMirror(StatusCallback on_done) override {
     Status access = mirror_.CheckRecentAccess();
     if (!access.IsOk()) return PostResult(std::move(on_done), std::move(access));

@@ -125,6 +125,16 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
   virtual void UpdateSpec(SpecUpdate update, StatusCallback on_done) = 0;
   virtual const std::string& GetSpecText() const = 0;  // Reads the mirror, which may lag.
 
+  // These four serve files and batches, whose records the log does not interpret.
+  virtual const StationState& GetState() const = 0;  // The mirror, which may lag.
+  virtual bool IsAssigner() const = 0;
+  // Commits and protects `mutation`, whose plan sees a current mirror. Fails with
+  // kPermissionDenied as SubmitRequest does. The empty `user` has no key to check.
+  virtual void CommitUserChange(const std::string& user, Mutation mutation,
+                                StatusCallback on_done) = 0;
+  // Call when a value of the mirror has failed its checksum.
+  virtual void ReloadMirror() = 0;
+
   // Waits until the mirror has everything committed before the call. Concurrent calls share a read.
   virtual void SynchronizeMirror(StatusCallback on_done) = 0;
   // Returns kUnavailable, with the reason, unless the mirror is loaded and the store is reachable.

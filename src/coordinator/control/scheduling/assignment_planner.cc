@@ -32,12 +32,12 @@ class AssignmentPlanner {
         loads_(views_, input.options),
         prefill_counts_(views_.size()),
         has_read_request_(std::ranges::any_of(plans_, [this](const PlannedAssignment& plan) {
-          return !IsUnread(plan) && !AwaitsModel(plan);
+          return !IsUnread(plan) && !AwaitsModel(plan) && !plan.GetRequest().spec.is_background;
         })) {
     for (const PlannedAssignment& plan : plans_) {
       if (!plan.assignment.owner_id) continue;
       loads_.AddRequest(*plan.assignment.owner_id, plan.GetRequest());
-      ++running_counts_[plan.GetRequest().spec.user];
+      CountRunningRequest(plan.GetRequest(), 1);
     }
   }
 
@@ -80,12 +80,12 @@ class AssignmentPlanner {
     for (const size_t index : OrderQueue(plans_, input_.state, input_.readers)) {
       PlannedAssignment& plan = plans_[index];
       if (!MayLeaveQueue(plan) || NeedsIsolation(plan)) continue;
-      const bool may_preempt =
-          !IsUnread(plan) && running_counts_[plan.GetRequest().spec.user] < kGuaranteedJobCount;
+      const bool may_preempt = MayPreempt(plan);
       if (is_blocked && !may_preempt) continue;
       const std::vector<uint32_t> candidates = ListOwnerCandidates(plan);
       if (candidates.empty()) continue;
       std::optional<uint32_t> owner_id = is_blocked ? std::nullopt : FindRoom(candidates, plan);
+      if (!owner_id && !is_blocked) owner_id = PreemptBackgroundRequests(candidates, plan);
       is_blocked = !owner_id;
       if (!owner_id && may_preempt) owner_id = PreemptRequests(candidates, plan);
       if (!owner_id) continue;
@@ -359,6 +359,7 @@ class AssignmentPlanner {
     std::vector<PlannedAssignment*> plans;
     for (PlannedAssignment& plan : plans_) {
       if (plan.assignment.owner_id == owner_id && loads_.IsLimited(owner_id, plan.GetRequest()) &&
+          !plan.GetRequest().spec.is_background &&
           running_counts_[plan.GetRequest().spec.user] >= min_count) {
         plans.push_back(&plan);
       }
@@ -376,6 +377,38 @@ class AssignmentPlanner {
       if (loads.IsWithinLimits(owner_id, loads_)) return victims;
     }
     return {};
+  }
+
+  bool MayPreempt(const PlannedAssignment& plan) {
+    const RequestSpec& spec = plan.GetRequest().spec;
+    return !IsUnread(plan) && !spec.is_background &&
+           running_counts_[spec.user] < kGuaranteedJobCount;
+  }
+
+  // As PreemptRequests, on the owner with the most background requests. The newest go first.
+  std::optional<uint32_t> PreemptBackgroundRequests(const std::vector<uint32_t>& candidates,
+                                                    const PlannedAssignment& plan) {
+    if (background_count_ == 0 || plan.GetRequest().spec.is_background) return std::nullopt;
+    std::vector<PlannedAssignment*> best;
+    for (const uint32_t id : candidates) {
+      std::vector<PlannedAssignment*> victims;
+      OwnerLoads loads = loads_;
+      for (PlannedAssignment& other : plans_) {
+        const RequestRecord& request = other.GetRequest();
+        if (other.assignment.owner_id != id || !request.spec.is_background ||
+            !loads_.IsLimited(id, request)) {
+          continue;
+        }
+        victims.push_back(&other);
+        loads.RemoveRequest(id, request);
+      }
+      if (victims.size() > best.size() && loads.HasRoom(id, plan.GetRequest())) best = victims;
+    }
+    if (best.empty()) return std::nullopt;
+    const uint32_t owner_id = *best.front()->assignment.owner_id;
+    for (; !loads_.HasRoom(owner_id, plan.GetRequest()); best.pop_back())
+      SuspendRequest(*best.back(), "it is a background request, and another needs its room");
+    return owner_id;
   }
 
   // Returns the owner on which it has made room for `plan`, if it can.
@@ -414,18 +447,23 @@ class AssignmentPlanner {
     const RequestRecord& request = plan.GetRequest();
     if (const auto previous_id = std::exchange(plan.assignment.owner_id, owner_id)) {
       loads_.RemoveRequest(*previous_id, request);
-      --running_counts_[request.spec.user];
+      CountRunningRequest(request, -1);
     }
     if (!owner_id) return;
     loads_.AddRequest(*owner_id, request);
-    ++running_counts_[request.spec.user];
+    CountRunningRequest(request, 1);
+  }
+
+  void CountRunningRequest(const RequestRecord& request, int sign) {
+    (request.spec.is_background ? background_count_ : running_counts_[request.spec.user]) += sign;
   }
 
   const PlanningInput& input_;
   std::span<const CoordinatorView> views_;
   std::vector<PlannedAssignment> plans_;  // By submission.
   OwnerLoads loads_;
-  std::map<std::string_view, uint32_t> running_counts_;  // By user.
+  std::map<std::string_view, uint32_t> running_counts_;  // By user; without background ones.
+  uint32_t background_count_ = 0;                        // Of the running requests.
   // A user with at least this many running requests finds no victim.
   uint32_t preemption_limit_ = kGuaranteedJobCount;
   std::vector<int64_t> prefill_counts_;  // By coordinator id. See AddPrefillWork.

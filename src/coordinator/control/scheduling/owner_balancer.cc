@@ -41,6 +41,12 @@ bool IsWorthMoving(const RequestRecord& request, const GeneratorStatus& owner) {
          request.answer.size() + kMinRemainingTokenCount <= request.spec.parameters.max_token_count;
 }
 
+bool HasForegroundRequest(const StationState& state) {
+  return std::ranges::any_of(state.GetActiveRequests(), [](const auto& entry) {
+    return entry.second->record->owner_id && !entry.second->record->spec.is_background;
+  });
+}
+
 bool CanMoveWithoutRecomputation(const RequestRecord& request, const GeneratorStatus& owner) {
   const size_t open_count =
       (request.spec.prompt.size() + request.answer.size()) % model::kBlockPositions;
@@ -71,8 +77,10 @@ void OwnerBalancer::TrackRequests(const StationState& state, Duration elapsed) {
   std::map<std::string, TrackedRequest> requests;
   double new_token_count = 0;
   uint32_t decoding_count = 0;
+  const bool is_background_paused = HasForegroundRequest(state);
   for (const auto& [order, entry] : state.GetActiveRequests()) {
     const RequestRecord& record = *entry->record;
+    if (is_background_paused && record.spec.is_background) continue;
     TrackedRequest request{.assignment = entry->assignment, .token_count = record.answer.size()};
     if (const auto known = requests_.find(record.id); known != requests_.end()) {
       request = known->second;
@@ -136,6 +144,12 @@ std::optional<uint32_t> OwnerBalancer::FindPreviousStandby(const std::string& re
   if (tracked == requests_.end() || tracked->second.assignment_age >= kPreviousStandbyTime)
     return std::nullopt;
   return tracked->second.previous_standby_id;
+}
+
+// A paused background request is not tracked.
+bool OwnerBalancer::IsMovable(const std::string& request_id) const {
+  const auto tracked = requests_.find(request_id);
+  return tracked != requests_.end() && tracked->second.cooldown == Duration::zero();
 }
 
 int OwnerBalancer::GetDeficitLevel(uint32_t id) const {
@@ -219,8 +233,7 @@ std::optional<PlannedAssignment> OwnerBalancer::PlanPairMove(
   for (const PlannedAssignment& plan : plans) {
     const RequestRecord& request = plan.GetRequest();
     if (plan.assignment.owner_id != source_id || !IsWorthMoving(request, source)) continue;
-    const TrackedRequest& tracked = requests_.at(request.id);
-    if (tracked.cooldown > Duration::zero()) continue;
+    if (!IsMovable(request.id)) continue;
     if (views[target_id].CanRun(request) && loads.HasRoom(target_id, request)) {
       candidates.push_back(plan);
     }

@@ -65,6 +65,7 @@ class OwnerBalancer {
   void TrackRequests(const StationState& state, Duration elapsed);
   void TrackReadiness(std::span<const CoordinatorView> views, Duration elapsed);
   void MeasureOwners(std::span<const CoordinatorView> views);
+  bool IsMovable(const std::string& request_id) const;
   bool CanTakeRequests(uint32_t id, const CoordinatorView& view) const;
   OwnerLoads MeasureLoad(uint32_t id, std::span<const PlannedAssignment> plans,
                          std::span<const CoordinatorView> views) const;

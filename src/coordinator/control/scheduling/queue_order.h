@@ -20,7 +20,8 @@ struct PlannedAssignment {
 // Returns the active requests with their committed assignments, by submission.
 std::vector<PlannedAssignment> ListAssignments(const StationState& state);
 
-// Returns the indexes of the `plans` without an owner, in the order in which they get one: requests
+// Returns the indexes of the `plans` without an owner, in the order in which they get one:
+// background requests last; requests
 // that have a reader first; then interrupted answers; then the user with the fewest running
 // requests; then the user served longest ago; then the oldest request.
 std::vector<size_t> OrderQueue(std::span<const PlannedAssignment> plans, const StationState& state,

@@ -48,6 +48,28 @@ class QueueingTest : public RequestLogTest {
   }
 };
 
+TEST_F(QueueingTest, BackgroundRequestsGiveTheirRoomToAnyNumberOfOthers) {
+  options_.max_jobs_per_owner = 3;
+  options_.max_queued_requests_per_user = 16;
+  StartStation();
+  RequestSpec background = MakeSpec(2000);
+  background.is_background = true;
+  StreamBatch(9 + 8, background);
+  EXPECT_EQ(AwaitReply(StartSubmission(0, background)).GetStatus().GetCode(),
+            StatusCode::kResourceExhausted);
+  const RequestSpec spec = MakeSpec(300);  // Of the same user.
+  std::vector<std::string> ids;
+  for (int count = 0; count < 6; ++count) {
+    RunFor(0.1);
+    OpenStream(1, ids.emplace_back(SubmitRequest(0, spec)));
+  }
+  RunFor(0.5);
+  for (const std::string& id : ids) EXPECT_EQ(GetState(id), RequestState::kRunning);
+  EXPECT_THAT(CountJobs(), Each(3));
+  for (size_t index = 0; index < streams_.size(); ++index)
+    ExpectFullAnswer(streams_[index], index < 17 ? background : spec);
+}
+
 TEST_F(QueueingTest, UnreadRequestsYieldAndFinishWhenTheStationIsIdle) {
   options_.max_jobs_per_owner = 2;
   StartStation();

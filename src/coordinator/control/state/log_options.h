@@ -71,6 +71,7 @@ struct RequestLogOptions {
 
   // For the requests that cannot be deleted: the active and the undelivered ones, and those
   // finished within kMinRetentionPeriod. One user's may take at most as many bytes as remain free.
+  // Files and batches count towards the total.
   uint64_t max_protected_bytes = uint64_t{48} << 20;
   // A user with at most user_reserve_bytes of those requests may also use these further bytes, so
   // that no other users can lock that user out.

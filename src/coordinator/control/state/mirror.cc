@@ -335,12 +335,14 @@ void Mirror::HandleFeedError(const Status& error) {
 }
 
 bool Mirror::VerifyRequest(const RequestEntry& entry) {
-  if (is_loaded_ && ComputeRecordChecksum(*entry.record) != entry.record_checksum) {
-    damage_.ReportDamage(DamageKind::kLogMirror, "the requests are read from the store again");
-    StopFeed();
-    is_loaded_ = false;
-  }
+  if (ComputeRecordChecksum(*entry.record) != entry.record_checksum) ReloadAfterDamage();
   return is_loaded_;
+}
+
+void Mirror::ReloadAfterDamage() {
+  if (!std::exchange(is_loaded_, false)) return;
+  damage_.ReportDamage(DamageKind::kLogMirror, "the requests are read from the store again");
+  StopFeed();
 }
 
 void Mirror::RepairDivergence(const Status& cause) {

@@ -56,6 +56,8 @@ class Mirror {
   // Returns whether the mirror is loaded and the memory of the request is intact. Damage starts a
   // reload. Call it before a record leaves the log.
   bool VerifyRequest(const RequestEntry& entry);
+  // Reloads the state, in which the caller has found memory damage.
+  void ReloadAfterDamage();
   // Has the store copy this replica again, and then reloads.
   void RepairDivergence(const Status& cause);
 

@@ -36,8 +36,11 @@ PlanResult PlanSpec(const StationState& state, RequestRecord request,
                      FormatModelFingerprint(station_digest));
   }
   transaction.conditions.push_back({kMaintenanceKey, state.GetKeyRevision(kMaintenanceKey)});
-  // Version 0.4.0 would take the field for damage.
-  if (state.GetClusterVersion() < kClusterVersion5) request.spec.cache_partition.clear();
+  // Version 0.4.0 would take these fields for damage.
+  if (state.GetClusterVersion() < kClusterVersion5) {
+    request.spec.cache_partition.clear();
+    request.spec.is_background = false;
+  }
   return PlanPut(state, EncodeSpec(request), transaction);
 }
 

@@ -47,6 +47,9 @@ struct RequestSpec {
   // Only the connection that submitted the request can read it, so it is cancelled without a
   // reader.
   bool is_bound_to_connection = false;
+  // See InferenceJob. It is stored only from cluster version 5.
+  bool is_background = false;
+  std::string batch_id;  // Empty unless the request is a line of a batch.
   // For a submission: the model that tokenized `prompt`. The default is the generator's.
   std::optional<Digest> prompt_model_digest;
   // For a submission: it waits, unacknowledged, until the cluster version has reached this one.

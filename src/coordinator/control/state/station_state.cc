@@ -45,14 +45,13 @@ Status StationState::ApplyChange(const store::KeyChange& change, TimePoint time,
   const std::optional<ParsedKey> key = ParseKey(change.key);
   is_empty_ = false;
   if (change.value) summary.value_bytes += change.value->size();
-  if (key && !key->request_id.empty()) return ApplyRequestChange(*key, change, time, summary);
-  if (key && key->kind == KeyKind::kIdempotency) return ApplyIdempotencyChange(change);
-  if (key && key->kind == KeyKind::kRetentionClock) return ApplyRetentionClockChange(change, time);
+  // The checksum tells a damaged key from a key of another format version.
+  if (!key) return change.value ? DecodeSlot(change).GetStatus() : Status();
+  if (!key->request_id.empty()) return ApplyRequestChange(*key, change, time, summary);
+  if (key->kind == KeyKind::kIdempotency) return ApplyIdempotencyChange(change);
+  if (key->kind == KeyKind::kRetentionClock) return ApplyRetentionClockChange(change, time);
+  if (key->kind == KeyKind::kBatch) return batch_values_.ApplyChange(change);
   if (!change.value) return {};  // No other key is ever deleted.
-  if (!key) {
-    // The checksum tells a damaged key from a key of another format version.
-    return DecodeSlot(change).GetStatus();
-  }
   key_revisions_[change.key] = change.revision;
   return ApplyRecordChange(key->kind, change, summary);
 }

@@ -10,6 +10,7 @@
 #include "base/event_loop.h"
 #include "coordinator/control/state/records.h"
 #include "coordinator/control/state/store_schema.h"
+#include "coordinator/control/state/value_tree.h"
 #include "store/key_value_store.h"
 
 namespace codedlm::coordinator {
@@ -105,6 +106,7 @@ class StationState {
   std::vector<ExclusionRecord> ListExclusions() const;  // Oldest first.
   const std::map<std::string, ApiKeyRecord>& GetApiKeys() const { return api_keys_; }  // By user.
   const RegistryEntries& GetRegistryEntries() const { return registry_entries_; }
+  const ValueTree& GetBatchValues() const { return batch_values_; }  // Those below kBatchPrefix.
   bool IsUserRevoked(const std::string& user) const;
   const MaintenanceRecord& GetMaintenance() const { return maintenance_; }
   const CommandRecord* FindLastCommand(const std::string& command_key) const;
@@ -139,6 +141,7 @@ class StationState {
   std::map<std::string, ApiKeyRecord> api_keys_;
   std::map<std::string, CommandRecord> last_commands_;  // By key.
   RegistryEntries registry_entries_;
+  ValueTree batch_values_;
   std::set<std::string> revoked_members_;
   MaintenanceRecord maintenance_;
   RetentionClock retention_clock_;

@@ -33,6 +33,7 @@ constexpr auto kKeyPatterns = std::to_array<std::pair<std::string_view, KeyKind>
     {"api_key/", KeyKind::kApiKey},
     {"command/", KeyKind::kCommand},
     {"registry/", KeyKind::kRegistry},
+    {kBatchPrefix, KeyKind::kBatch},
     {kClusterVersionKey, KeyKind::kClusterVersion},
     {kRetentionClockKey, KeyKind::kRetentionClock},
     {kStationSpecKey, KeyKind::kStationSpec},
@@ -59,10 +60,7 @@ char GetFormatVersion(std::string_view key) {
 }
 
 store::Transaction::Put EncodeValue(std::string key, const google::protobuf::MessageLite& message) {
-  const std::string bytes = message.SerializeAsString();
-  const char version = GetFormatVersion(key);
-  std::string value = version + ComputeChecksum(key, version, bytes) + bytes;
-  return {std::move(key), std::move(value)};
+  return EncodeBytes(std::move(key), message.SerializeAsString());
 }
 
 Status MakeDamageError(const store::KeyChange& change) {
@@ -72,17 +70,8 @@ Status MakeDamageError(const store::KeyChange& change) {
 
 template <typename Message>
 Result<Message> DecodeValue(const store::KeyChange& change) {
-  const std::string_view value = *change.value;
-  if (value.size() < 1 + kChecksumBytes) return MakeDamageError(change);
-  const std::string_view bytes = value.substr(1 + kChecksumBytes);
-  if (value.substr(1, kChecksumBytes) != ComputeChecksum(change.key, value[0], bytes)) {
-    return MakeDamageError(change);
-  }
-  if (value[0] != GetFormatVersion(change.key)) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the store has format version {}, and this program reads version {}",
-                     int{value[0]}, int{GetFormatVersion(change.key)});
-  }
+  CODEDLM_ASSIGN_OR_RETURN(const std::string_view bytes,
+                           DecodeBytes(change.key, *change.value, change.revision));
   Message message;
   if (!message.ParseFromArray(bytes.data(), bytes.size())) return MakeDamageError(change);
   return message;
@@ -119,6 +108,27 @@ AdmissionRecord ReadAdmissionValue(const proto::AdmissionValue& value) {
 }
 
 }  // namespace
+
+store::Transaction::Put EncodeBytes(std::string key, std::string_view bytes) {
+  const char version = GetFormatVersion(key);
+  std::string value = version + ComputeChecksum(key, version, bytes).append(bytes);
+  return {std::move(key), std::move(value)};
+}
+
+Result<std::string_view> DecodeBytes(std::string_view key, std::string_view value,
+                                     store::Revision revision) {
+  if (value.size() < 1 + kChecksumBytes) return MakeDamageError({.revision = revision});
+  const std::string_view bytes = value.substr(1 + kChecksumBytes);
+  if (value.substr(1, kChecksumBytes) != ComputeChecksum(key, value[0], bytes)) {
+    return MakeDamageError({.revision = revision});
+  }
+  if (value[0] != GetFormatVersion(key)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the store has format version {}, and this program reads version {}",
+                     int{value[0]}, int{GetFormatVersion(key)});
+  }
+  return bytes;
+}
 
 std::optional<ParsedKey> ParseKey(std::string_view key) {
   std::string id;
@@ -187,6 +197,8 @@ store::Transaction::Put EncodeSpec(const RequestRecord& request) {
   *value.mutable_unknown_fields() = sampling::EncodeInferenceParameters(spec.parameters);
   value.set_api_options(spec.api_options);
   if (spec.is_bound_to_connection) value.set_is_bound_to_connection(true);
+  if (spec.is_background) value.set_is_background(true);
+  if (!spec.batch_id.empty()) value.set_batch_id(spec.batch_id);
   value.set_model_digest(std::string(ViewText(request.model_digest)));
   value.set_created_unix_seconds(request.created_unix_seconds);
   return EncodeValue(MakeSpecKey(request.id), value);
@@ -208,6 +220,8 @@ Status DecodeSpec(const store::KeyChange& change, RequestRecord& request) {
   spec.parameters = *std::move(parameters);
   spec.api_options = value.api_options();
   spec.is_bound_to_connection = value.is_bound_to_connection();
+  spec.is_background = value.is_background();
+  spec.batch_id = value.batch_id();
   request.model_digest = *model_digest;
   request.created_unix_seconds = value.created_unix_seconds();
   return {};

@@ -33,6 +33,7 @@
 //   node/ROLE/ID             NodeValue
 //   api_key/USER             ApiKeyValue
 //   registry/NAME            RegistryEntryValue
+//   batch/...                Files and batches; see batch/batch_records.h
 //   command/RESOURCE         CommandValue
 //   station_spec             StationSpecValue
 //   maintenance              MaintenanceValue
@@ -45,6 +46,7 @@ inline constexpr const char* kClusterVersionKey = "_cluster_version";
 inline constexpr const char* kMaintenanceKey = "maintenance";
 inline constexpr const char* kRetentionClockKey = "retention_clock";
 inline constexpr const char* kStationSpecKey = "station_spec";
+inline constexpr const char* kBatchPrefix = "batch/";
 inline constexpr size_t kTokensPerRecord = 128;
 
 // Each commit rewrites a token record, and etcd keeps recent values in memory, so token records
@@ -69,6 +71,7 @@ enum class KeyKind {
   kNode,
   kApiKey,
   kRegistry,
+  kBatch,
   kCommand,
   kStationSpec,
   kMaintenance
@@ -78,6 +81,11 @@ struct ParsedKey {
   KeyKind kind = KeyKind::kSpec;
   std::string request_id;  // Empty unless the key is part of a request.
 };
+
+// Add and check the format version and the checksum of any value. The result points into `value`.
+store::Transaction::Put EncodeBytes(std::string key, std::string_view bytes);
+Result<std::string_view> DecodeBytes(std::string_view key, std::string_view value,
+                                     store::Revision revision);
 
 std::optional<ParsedKey> ParseKey(std::string_view key);
 

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "api/json_response.h"
+#include "api/route.h"
+#include "base/parameter_error.h"
+#include "batch/batch_records.h"
+
+// What the routes of files and of batches share.
+
+namespace codedlm::api {
+
+// Sends the error of `status`, unless it is OK.
+void SendRouteError(ApiContext& context, const RouteCall& call, const Status& status);
+
+// Returns a route that calls `handle` with a current mirror, and sends the error that it returns.
+// `context` must outlive the route.
+Route MakeRecordRoute(ApiContext& context, std::string_view method, std::string_view path_pattern,
+                      std::function<Status(const RouteCall&)> handle);
+
+// Commits `mutation` with the caller's key, and then calls `on_committed` as a route's `handle`.
+void CommitRecordChange(ApiContext& context, const RouteCall& call, coordinator::Mutation mutation,
+                        std::function<Status()> on_committed);
+
+// A call that repeats an Idempotency-Key and `content_digest` gets the same id. `expires_after` is
+// null, or the value of the parameter `expiry_name`. Fails if the store's disk is nearly full.
+Result<proto::RecordHeader> MakeRecordHeader(const ApiContext& context, const RouteCall& call,
+                                             std::string_view id_prefix,
+                                             const Digest& content_digest,
+                                             std::string_view expiry_name,
+                                             const Json& expires_after);
+
+// Sends the page of `objects`, which are newest first, that the call's query selects.
+Status SendObjectList(const RouteCall& call, std::vector<Json> objects, size_t default_limit);
+
+// Returns the records that the caller may see, newest first. A file must be complete.
+template <typename Record>
+Result<std::vector<Record>> ListVisibleRecords(const ApiContext& context, const std::string& user) {
+  CODEDLM_ASSIGN_OR_RETURN(auto records,
+                           batch::ListRecords<Record>(context.log.GetState().GetBatchValues(),
+                                                      user == kAdministratorUser ? "" : user));
+  if constexpr (std::is_same_v<Record, proto::FileValue>)
+    std::erase_if(records, std::not_fn(&Record::is_complete));
+  std::ranges::stable_sort(records, std::greater(), [](const Record& record) {
+    return record.header().creation_revision();
+  });
+  return records;
+}
+
+// Another user's record gets the same error as one that does not exist.
+template <typename Record>
+Result<Record> FindVisibleRecord(const ApiContext& context, const std::string& user,
+                                 const std::string& id) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto records, ListVisibleRecords<Record>(context, user));
+  for (const Record& record : records) {
+    if (record.header().id() == id) return record;
+  }
+  return MakeError(StatusCode::kNotFound, "there is no {} {}; it may have expired",
+                   std::is_same_v<Record, proto::FileValue> ? "file" : "batch", AbbreviateJson(id));
+}
+
+}  // namespace codedlm::api

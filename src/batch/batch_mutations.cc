@@ -1,0 +1,257 @@
+#include "batch/batch_mutations.h"
+
+#include "coordinator/control/state/migrations.h"
+
+namespace codedlm::batch {
+namespace {
+
+using coordinator::Mutation;
+using coordinator::StationState;
+using proto::BatchValue;
+using proto::FileValue;
+using Puts = std::vector<store::Transaction::Put>;
+
+// The data of one transaction stops growing at these sizes, so that it delays no token for long.
+constexpr size_t kMaxCommitBytes = 96 << 10;
+constexpr size_t kMaxCommitPutCount = coordinator::kMaxMutationOperations - 8;
+constexpr int64_t kUploadExpirySeconds = 600;
+
+// `plan` adds the next writes to an empty transaction, or none if the change is complete. They are
+// conditional on the key `subject`.
+Mutation MakeMutation(const std::string& subject,
+                      std::function<Status(const StationState&, store::Transaction&)> plan) {
+  const auto plan_step = [=](const StationState& state,
+                             store::Transaction& transaction) -> std::optional<Status> {
+    CODEDLM_RETURN_IF_ERROR(RequireClusterVersion(state, coordinator::kClusterVersion5));
+    store::Transaction step{.conditions = {state.GetBatchValues().MakeCondition(subject)}};
+    const Status status = plan(state, step);
+    if (!status.IsOk() || step.GetWriteCount() == 0) return status;
+    std::ranges::move(step.conditions, std::back_inserter(transaction.conditions));
+    std::ranges::move(step.puts, std::back_inserter(transaction.puts));
+    std::ranges::move(step.deleted_prefixes, std::back_inserter(transaction.deleted_prefixes));
+    return std::nullopt;
+  };
+  return {.subject = subject, .plan = plan_step};
+}
+
+template <typename Record>
+store::Transaction::Put EncodeRecord(const Record& record) {
+  return coordinator::EncodeBytes(MakeRecordKey(record), record.SerializeAsString());
+}
+
+// The stored clock lags by up to its interval.
+Status SetExpiry(const ValueTree& values, int64_t retention_seconds, proto::RecordHeader& header) {
+  CODEDLM_ASSIGN_OR_RETURN(const int64_t clock_seconds, ReadClockSeconds(values));
+  header.set_expiry_seconds(clock_seconds + kClockInterval.count() + retention_seconds);
+  return {};
+}
+
+Status CheckRecordCount(const ValueTree& values, const std::string& directory,
+                        std::string_view plural_name) {
+  if (values.GetTotals(directory).key_count < kMaxUserRecordCount) return {};
+  return MakeError(StatusCode::kResourceExhausted, "this user has the maximum of {} {}",
+                   kMaxUserRecordCount, plural_name);
+}
+
+Status PlanUpload(const ValueTree& values, FileValue file, const std::vector<std::string>& chunks,
+                  Puts& puts) {
+  const proto::RecordHeader& header = file.header();
+  const UserKeys keys(header.user());
+  if (values.FindEntry(MakeRecordKey(file)) == nullptr)
+    CODEDLM_RETURN_IF_ERROR(CheckRecordCount(values, keys.MakeFileKey(""), "files"));
+  size_t index = values.GetTotals(keys.MakeDataDirectory(header.id())).key_count;
+  if (index == chunks.size()) return {};
+  uint64_t missing_bytes = 0;
+  for (const std::string& chunk : std::span(chunks).subspan(index))
+    missing_bytes += chunk.size() + ValueTree::kKeyOverheadBytes;
+  CODEDLM_RETURN_IF_ERROR(CheckQuota(values, header.user(), missing_bytes, kMaxUploadedBytes));
+  for (size_t bytes = 0; index < chunks.size() && bytes < kMaxCommitBytes; ++index) {
+    bytes += chunks[index].size();
+    puts.push_back(coordinator::EncodeBytes(keys.MakeDataKey(header.id(), index), chunks[index]));
+  }
+  file.set_is_complete(index == chunks.size());
+  CODEDLM_RETURN_IF_ERROR(
+      SetExpiry(values, file.is_complete() ? header.retention_seconds() : kUploadExpirySeconds,
+                *file.mutable_header()));
+  puts.push_back(EncodeRecord(file));
+  return {};
+}
+
+Status PlanBatchCreation(const StationState& state, BatchValue batch, store::Transaction& step) {
+  const ValueTree& values = state.GetBatchValues();
+  const std::string& user = batch.header().user();
+  const UserKeys keys(user);
+  if (values.FindEntry(MakeRecordKey(batch)) != nullptr) return {};
+  CODEDLM_ASSIGN_OR_RETURN(const auto file,
+                           ReadRecord<FileValue>(values, keys.MakeFileKey(batch.input_file_id())));
+  CODEDLM_RETURN_IF_ERROR(CheckRecordCount(values, keys.MakeBatchKey(""), "batches"));
+  CODEDLM_RETURN_IF_ERROR(CheckQuota(values, user, batch.ByteSizeLong(), kMaxUploadedBytes));
+  batch.set_request_count(file.request_count());
+  if (const auto key = state.GetApiKeys().find(user); key != state.GetApiKeys().end())
+    batch.set_key_digest(std::string(ViewText(key->second.key_digest)));
+  step.conditions.push_back(values.MakeCondition(MakeRecordKey(batch)));
+  // The new revision of the file fails a concurrent deletion.
+  step.puts = {EncodeRecord(batch), EncodeRecord(file)};
+  return {};
+}
+
+// Writes `batch`, and the records of its result files if it has ended.
+Status PlanBatchUpdate(const ValueTree& values, BatchValue batch, int64_t unix_seconds,
+                       Puts& puts) {
+  if (batch.state() != BatchValue::ACTIVE) {
+    batch.set_finished_unix_seconds(unix_seconds);
+    CODEDLM_RETURN_IF_ERROR(
+        SetExpiry(values, batch.header().retention_seconds(), *batch.mutable_header()));
+    for (const bool is_error : {false, true}) {
+      FileValue file;
+      *file.mutable_header() = batch.header();
+      file.mutable_header()->set_id(MakeResultFileId(batch, is_error));
+      file.mutable_header()->set_created_unix_seconds(unix_seconds);
+      file.mutable_header()->set_creation_revision(
+          values.MakeCondition(MakeRecordKey(batch)).revision);
+      file.set_filename(batch.header().id() + (is_error ? "_error.jsonl" : "_output.jsonl"));
+      file.set_byte_count((is_error ? batch.errors() : batch.outputs()).byte_count());
+      file.set_is_complete(true);
+      file.set_is_output(true);
+      if (file.byte_count() > 0) puts.push_back(EncodeRecord(file));
+    }
+  }
+  puts.push_back(EncodeRecord(batch));
+  return {};
+}
+
+// Each API has its own names for the counts.
+void AddResultTotals(const LineResult& result, BatchValue& batch) {
+  auto& totals = *(result.is_error ? batch.mutable_errors() : batch.mutable_outputs());
+  totals.set_line_count(totals.line_count() + 1);
+  totals.set_byte_count(totals.byte_count() + result.text.size());
+  if (!result.usage.is_object()) return;
+  const auto sum_counts = [&](std::initializer_list<const char*> paths) {
+    uint64_t sum = 0;
+    for (const char* path : paths) sum += result.usage.value(Json::json_pointer(path), uint64_t{0});
+    return sum;
+  };
+  batch.set_input_token_count(
+      batch.input_token_count() +
+      sum_counts({"/prompt_tokens", "/input_tokens", "/cache_read_input_tokens"}));
+  batch.set_cached_token_count(
+      batch.cached_token_count() +
+      sum_counts({"/prompt_tokens_details/cached_tokens", "/input_tokens_details/cached_tokens",
+                  "/cache_read_input_tokens"}));
+  batch.set_output_token_count(batch.output_token_count() +
+                               sum_counts({"/completion_tokens", "/output_tokens"}));
+  batch.set_reasoning_token_count(batch.reasoning_token_count() +
+                                  sum_counts({"/output_tokens_details/reasoning_tokens"}));
+}
+
+Status PlanResults(const ValueTree& values, BatchValue batch,
+                   const std::vector<LineResult>& results, int64_t unix_seconds, Puts& puts) {
+  if (batch.state() != BatchValue::ACTIVE) return {};
+  const std::string user = batch.header().user();
+  uint64_t bytes = 0;
+  for (const LineResult& result : results) {
+    if (bytes >= kMaxCommitBytes || puts.size() == kMaxCommitPutCount) break;
+    if (HasResult(values, batch, result.line_number)) continue;
+    bytes += result.text.size() + ValueTree::kKeyOverheadBytes;
+    if (const Status quota = CheckQuota(values, user, bytes, kMaxStoredBytes); !quota.IsOk()) {
+      batch.set_state(BatchValue::FAILED);
+      batch.set_error_code("storage_quota_exceeded");
+      batch.set_error_message(quota.GetMessage());
+      break;
+    }
+    puts.push_back(coordinator::EncodeBytes(
+        UserKeys(user).MakeDataKey(MakeResultFileId(batch, result.is_error), result.line_number),
+        result.text));
+    AddResultTotals(result, batch);
+  }
+  if (batch.outputs().line_count() + batch.errors().line_count() == batch.request_count())
+    batch.set_state(BatchValue::COMPLETED);
+  return bytes == 0 ? Status() : PlanBatchUpdate(values, std::move(batch), unix_seconds, puts);
+}
+
+}  // namespace
+
+Mutation MakeUpload(const FileValue& file, std::shared_ptr<const std::vector<std::string>> chunks) {
+  return MakeMutation(
+      MakeRecordKey(file),
+      [file, chunks = std::move(chunks)](const StationState& state, store::Transaction& step) {
+        return PlanUpload(state.GetBatchValues(), file, *chunks, step.puts);
+      });
+}
+
+Mutation MakeFileDeletion(const FileValue& file) {
+  const std::string key = MakeRecordKey(file);
+  return MakeMutation(
+      key,
+      [key, header = file.header()](const StationState& state, store::Transaction& step) -> Status {
+        if (state.GetBatchValues().FindEntry(key) == nullptr) return {};
+        CODEDLM_ASSIGN_OR_RETURN(const auto batches,
+                                 ListRecords<BatchValue>(state.GetBatchValues(), header.user()));
+        for (const BatchValue& batch : batches) {
+          if (batch.state() != BatchValue::ACTIVE || batch.input_file_id() != header.id()) continue;
+          return MakeError(StatusCode::kConflict,
+                           "the file is the input of {}; cancel that batch first",
+                           batch.header().id());
+        }
+        step.deleted_prefixes = {key, UserKeys(header.user()).MakeDataDirectory(header.id())};
+        return {};
+      });
+}
+
+Mutation MakeBatchCreation(const BatchValue& batch) {
+  return MakeMutation(UserKeys(batch.header().user()).MakeFileKey(batch.input_file_id()),
+                      [batch](const StationState& state, store::Transaction& step) {
+                        return PlanBatchCreation(state, batch, step);
+                      });
+}
+
+Mutation MakeResultCommit(const BatchValue& batch, std::vector<LineResult> results,
+                          int64_t unix_seconds) {
+  const std::string key = MakeRecordKey(batch);
+  const auto shared_results = std::make_shared<const std::vector<LineResult>>(std::move(results));
+  return MakeMutation(key, [=](const StationState& state, store::Transaction& step) -> Status {
+    const ValueTree& values = state.GetBatchValues();
+    CODEDLM_ASSIGN_OR_RETURN(BatchValue current, ReadRecord<BatchValue>(values, key));
+    return PlanResults(values, std::move(current), *shared_results, unix_seconds, step.puts);
+  });
+}
+
+Mutation MakeBatchCancellation(const BatchValue& batch, int64_t unix_seconds,
+                               std::string error_code, std::string error_message) {
+  const std::string key = MakeRecordKey(batch);
+  return MakeMutation(key,
+                      [=, code = std::move(error_code), message = std::move(error_message)](
+                          const StationState& state, store::Transaction& step) -> Status {
+                        const ValueTree& values = state.GetBatchValues();
+                        CODEDLM_ASSIGN_OR_RETURN(BatchValue current,
+                                                 ReadRecord<BatchValue>(values, key));
+                        if (current.state() != BatchValue::ACTIVE) return {};
+                        current.set_state(BatchValue::CANCELLED);
+                        current.set_error_code(code);
+                        current.set_error_message(message);
+                        return PlanBatchUpdate(values, std::move(current), unix_seconds, step.puts);
+                      });
+}
+
+Mutation MakeBatchDeletion(const BatchValue& batch) {
+  const std::string key = MakeRecordKey(batch);
+  return MakeMutation(key, [key](const StationState& state, store::Transaction& step) {
+    if (state.GetBatchValues().FindEntry(key) != nullptr) step.deleted_prefixes = {key};
+    return Status();
+  });
+}
+
+Mutation MakeClockAdvance(int64_t seconds) {
+  return MakeMutation(
+      kClockKey, [=](const StationState& state, store::Transaction& step) -> Status {
+        CODEDLM_ASSIGN_OR_RETURN(const int64_t stored_seconds,
+                                 ReadClockSeconds(state.GetBatchValues()));
+        proto::ClockValue clock;
+        clock.set_seconds(seconds);
+        if (stored_seconds < seconds)
+          step.puts = {coordinator::EncodeBytes(kClockKey, clock.SerializeAsString())};
+        return {};
+      });
+}
+
+}  // namespace codedlm::batch

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/json.h"
+#include "batch/batch_records.h"
+#include "coordinator/control/state/write_queue.h"
+
+// Each mutation can be repeated, also on another coordinator. One with much data takes several
+// transactions. Each fails with kCorruption if the mirror's memory is damaged.
+
+namespace codedlm::batch {
+
+// The file becomes complete with its last chunk. Fails with kResourceExhausted at a quota.
+coordinator::Mutation MakeUpload(const proto::FileValue& file,
+                                 std::shared_ptr<const std::vector<std::string>> chunks);
+// Fails with kConflict while an active batch has the file as its input.
+coordinator::Mutation MakeFileDeletion(const proto::FileValue& file);
+
+// Sets request_count and key_digest. Fails with kNotFound without the input file, and with
+// kResourceExhausted at a quota.
+coordinator::Mutation MakeBatchCreation(const proto::BatchValue& batch);
+
+struct LineResult {
+  uint32_t line_number = 0;
+  bool is_error = false;
+  std::string text;  // A line of the output file or of the error file.
+  Json usage;        // Of the response's body.
+};
+
+// Stores those `results` whose lines have none, unless the batch has ended. The batch ends with its
+// last result, or fails at the quota.
+coordinator::Mutation MakeResultCommit(const proto::BatchValue& batch,
+                                       std::vector<LineResult> results, int64_t unix_seconds);
+// `error_code` is empty if a user cancels the batch.
+coordinator::Mutation MakeBatchCancellation(const proto::BatchValue& batch, int64_t unix_seconds,
+                                            std::string error_code = "",
+                                            std::string error_message = "");
+// For a batch that has ended. Its files have their own expiry.
+coordinator::Mutation MakeBatchDeletion(const proto::BatchValue& batch);
+
+// Does nothing unless the clock is behind `seconds`.
+coordinator::Mutation MakeClockAdvance(int64_t seconds);
+
+}  // namespace codedlm::batch

@@ -1,0 +1,261 @@
+#include "batch/batch_runner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/json_lines.h"
+#include "coordinator/control/state/mutations.h"
+
+namespace codedlm::batch {
+namespace {
+
+constexpr Duration kRunnerTickInterval = std::chrono::milliseconds(500);
+constexpr Duration kLineRetryDelay = std::chrono::seconds(2);
+
+// A refusal, a cancellation and a model change each end a request, whatever its body is.
+bool NeedsNewRequest(const LineResponse& response) {
+  const Result<Json> body = ParseJsonObject(response.status == 200 ? "{}" : response.body);
+  const Json code = body.IsOk() ? GetMember(GetMember(*body, "error"), "code") : Json();
+  return code == "request_refused" || code == "request_cancelled" || code == "model_changed";
+}
+
+// A 403 follows a revocation, which also cancels the batch.
+bool IsTransient(const LineResponse& response) {
+  return response.status == 403 || response.status == 429 || response.status == 503;
+}
+
+LineResult FormatResult(const std::string& batch_id, const InputLine& line,
+                        const LineResponse& response) {
+  LineResult result{.line_number = line.number, .is_error = response.status != 200};
+  std::string outcome;
+  if (response.body.size() > kMaxResponseBytes) {
+    result.is_error = true;
+    const Json error = {
+        {"code", "response_too_large"},
+        {"message", fmt::format("the response exceeds {} bytes; get /v1/requests/{} for its text",
+                                kMaxResponseBytes, response.request_id)}};
+    outcome = fmt::format(R"("response":null,"error":{})", FormatJson(error));
+  } else {
+    if (const Result<Json> body = ParseJsonObject(response.body); body.IsOk())
+      result.usage = GetMember(*body, "usage");
+    outcome =
+        fmt::format(R"("response":{{"status_code":{},"request_id":"{}","body":{}}},"error":null)",
+                    response.status, response.request_id,
+                    response.body.substr(0, response.body.find_last_not_of('\n') + 1));
+  }
+  result.text =
+      EscapeLineSeparators(fmt::format(R"({{"id":"{0}_{1}","custom_id":{2},"line":{1},{3}}})"
+                                       "\n",
+                                       batch_id, line.number, line.custom_id, outcome));
+  return result;
+}
+
+}  // namespace
+
+BatchRunner::BatchRunner(EventLoop& loop, coordinator::RequestLog& log, RunnerServices services)
+    : loop_(loop),
+      log_(log),
+      services_(std::move(services)),
+      timer_(loop, kRunnerTickInterval, [this] { RunTick(); }) {}
+
+void BatchRunner::RunTick() {
+  if (!log_.IsAssigner() || !log_.CheckStoreAccess().IsOk() ||
+      GetValues().GetTotals(kUsersDirectory).key_count == 0) {
+    return runs_.clear();
+  }
+  HandleError(AdvanceClock(kRunnerTickInterval));
+  HandleError(UpdateRuns(log_.GetStationStatus()));
+  for (auto& [id, run] : runs_) CommitResults(run);
+  StartLines();
+}
+
+Status BatchRunner::UpdateRuns(const coordinator::StationStatus& station) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto batches, ListRecords<proto::BatchValue>(GetValues(), ""));
+  // A drain waits for the open calls.
+  const bool is_held = station.is_coordinator_drained || station.maintenance.is_drained ||
+                       station.maintenance.is_switching_model;
+  may_start_lines_ = station.pause_reason.empty();
+  std::set<std::string> active_ids;
+  for (const proto::BatchValue& batch : batches) {
+    if (batch.state() != proto::BatchValue::ACTIVE) continue;
+    if (IsKeyRevoked(batch)) {
+      CommitOnce(MakeBatchCancellation(batch, GetUnixSeconds(loop_), "key_revoked",
+                                       "the API key that created the batch was revoked"));
+      continue;
+    }
+    active_ids.insert(batch.header().id());
+    if (!is_held) runs_[batch.header().id()].batch = batch;
+  }
+  std::erase_if(runs_, [&](const auto& entry) {
+    const Run& run = entry.second;
+    // If the batch is still active, the store has lost results, which a new run finds.
+    const bool has_no_line =
+        run.open_lines.empty() && run.waiting_lines.empty() && FindNextChunk(run) == nullptr;
+    return is_held || has_no_line || !active_ids.contains(entry.first);
+  });
+  CancelObsoleteRequests(active_ids);
+  return {};
+}
+
+bool BatchRunner::IsKeyRevoked(const proto::BatchValue& batch) const {
+  const coordinator::StationState& state = log_.GetState();
+  const auto key = state.GetApiKeys().find(batch.header().user());
+  return state.IsUserRevoked(batch.header().user()) ||
+         (key != state.GetApiKeys().end() &&
+          ViewText(key->second.key_digest) != batch.key_digest());
+}
+
+// A model change would otherwise wait for all open lines. They get new requests afterwards.
+void BatchRunner::CancelObsoleteRequests(const std::set<std::string>& active_batch_ids) {
+  const coordinator::MaintenanceRecord& maintenance = log_.GetState().GetMaintenance();
+  for (const auto& [order, entry] : log_.GetState().GetActiveRequests()) {
+    const coordinator::RequestRecord& request = *entry->record;
+    const bool delays_switch =
+        maintenance.is_switching_model && request.model_digest != maintenance.model_digest;
+    if (request.spec.batch_id.empty()) continue;
+    if (delays_switch || !active_batch_ids.contains(request.spec.batch_id))
+      CommitOnce(coordinator::MakeCancellation(request.id, "its batch has stopped"));
+  }
+}
+
+Status BatchRunner::AdvanceClock(Duration elapsed) {
+  unsaved_clock_time_ += elapsed;
+  if (unsaved_clock_time_ < kClockInterval) return {};
+  unsaved_clock_time_ = {};
+  CODEDLM_ASSIGN_OR_RETURN(const int64_t seconds, ReadClockSeconds(GetValues()));
+  CommitOnce(MakeClockAdvance(seconds + kClockInterval.count()));
+  CODEDLM_RETURN_IF_ERROR(DeleteExpiredRecords(MakeFileDeletion));
+  return DeleteExpiredRecords(MakeBatchDeletion);
+}
+
+template <typename Record>
+Status BatchRunner::DeleteExpiredRecords(coordinator::Mutation (*make_deletion)(const Record&)) {
+  CODEDLM_ASSIGN_OR_RETURN(const int64_t seconds, ReadClockSeconds(GetValues()));
+  CODEDLM_ASSIGN_OR_RETURN(const auto records, ListRecords<Record>(GetValues(), ""));
+  for (const Record& record : records) {
+    const int64_t expiry_seconds = record.header().expiry_seconds();
+    if (expiry_seconds > 0 && expiry_seconds <= seconds) CommitOnce(make_deletion(record));
+  }
+  return {};
+}
+
+const ValueTree::Entry* BatchRunner::FindNextChunk(const Run& run) const {
+  return GetValues().FindEntry(UserKeys(run.batch.header().user())
+                                   .MakeDataKey(run.batch.input_file_id(), run.next_chunk_index));
+}
+
+void BatchRunner::ReadChunk(Run& run) {
+  const ValueTree::Entry* chunk = FindNextChunk(run);
+  if (chunk == nullptr || std::exchange(run.is_reading, true)) return;
+  struct Reading {
+    uint32_t line_count = 0;
+    Result<std::vector<InputLine>> lines = std::vector<InputLine>();
+  };
+  const auto reading = std::make_shared<Reading>(Reading{run.read_line_count});
+  const auto parse_chunk = [reading, entry = *chunk](size_t) {
+    const Result<std::string_view> text = entry.DecodeContent();
+    reading->lines = text.IsOk() ? ParseInputLines(*text, reading->line_count) : text.GetStatus();
+  };
+  const auto add_lines = [this, &run, reading] {
+    run.is_reading = false;
+    if (!reading->lines.IsOk()) return HandleError(reading->lines.GetStatus());
+    ++run.next_chunk_index;
+    run.read_line_count = reading->line_count;
+    for (InputLine& line : *reading->lines) {
+      if (!HasResult(GetValues(), run.batch, line.number))
+        run.waiting_lines.push_back({std::move(line)});
+    }
+    StartLines();
+  };
+  services_.run_on_worker(run.batch.header().user(),
+                          {.work = parse_chunk, .on_done = run.guard.WrapCallback(add_lines)});
+}
+
+// The user with the fewest open lines goes first. Of one user's batches only the oldest that has
+// lines left starts any, so that no other holds a chunk in memory.
+void BatchRunner::StartLines() {
+  std::map<std::string, size_t> open_counts;  // By user.
+  std::map<std::string, Run*> next_runs;
+  size_t total_count = 0;
+  for (auto& [id, run] : runs_) {
+    const proto::RecordHeader& header = run.batch.header();
+    total_count += run.open_lines.size();
+    open_counts[header.user()] += run.open_lines.size();
+    if (run.waiting_lines.empty() && FindNextChunk(run) == nullptr) continue;
+    Run*& next = next_runs[header.user()];
+    if (next == nullptr || header.creation_revision() < next->batch.header().creation_revision())
+      next = &run;
+  }
+  while (may_start_lines_ && total_count < kMaxOpenLineCount && !next_runs.empty()) {
+    const auto next = std::ranges::min_element(
+        next_runs, {}, [&](const auto& entry) { return open_counts[entry.first]; });
+    Run& run = *next->second;
+    if (run.waiting_lines.empty()) ReadChunk(run);
+    if (run.is_reading) return;  // Another user would take all the room meanwhile.
+    if (run.waiting_lines.empty() || loop_.GetTime() < run.retry_time) {
+      next_runs.erase(next);
+      continue;
+    }
+    const uint32_t number = run.waiting_lines.front().input.number;
+    Line& line = run.open_lines[number] = std::move(run.waiting_lines.front());
+    run.waiting_lines.pop_front();
+    line.call = services_.start_call(
+        run.batch, fmt::format("{}/{}/{}", run.batch.header().id(), number, line.attempt_index),
+        line.input.body, run.guard.WrapCallback([this, &run, number](const LineResponse& response) {
+          HandleResponse(run, number, response);
+        }));
+    ++total_count;
+    ++open_counts[next->first];
+  }
+}
+
+void BatchRunner::HandleResponse(Run& run, uint32_t line_number, const LineResponse& response) {
+  Line& line = run.open_lines.at(line_number);
+  line.call.reset();
+  const bool needs_new_request = NeedsNewRequest(response);
+  if (needs_new_request ? ++line.attempt_index < kMaxAttemptCount : IsTransient(response)) {
+    if (needs_new_request && !response.request_id.empty()) log_.RecordDelivery(response.request_id);
+    if (!needs_new_request) run.retry_time = loop_.GetTime() + kLineRetryDelay;
+    run.waiting_lines.push_front(std::move(run.open_lines.extract(line_number).mapped()));
+    return;
+  }
+  if (response.body.size() <= kMaxResponseBytes) line.request_id = response.request_id;
+  run.results.push_back(FormatResult(run.batch.header().id(), line.input, response));
+  CommitResults(run);
+}
+
+// A request stays undelivered, and so retained, until the store has its result.
+void BatchRunner::CommitResults(Run& run) {
+  if (run.results.empty() || std::exchange(run.is_committing, true)) return;
+  const auto on_done = [this, &run, count = std::ssize(run.results)](const Status& status) {
+    run.is_committing = false;
+    if (!status.IsOk()) return HandleError(status);  // The next tick repeats the commit.
+    for (const LineResult& result : std::span(run.results).first(count)) {
+      const std::string id = run.open_lines.extract(result.line_number).mapped().request_id;
+      if (!id.empty()) log_.RecordDelivery(id);
+    }
+    run.results.erase(run.results.begin(), run.results.begin() + count);
+    CommitResults(run);
+    StartLines();
+  };
+  log_.CommitUserChange("", MakeResultCommit(run.batch, run.results, GetUnixSeconds(loop_)),
+                        run.guard.WrapCallback(on_done));
+}
+
+void BatchRunner::CommitOnce(coordinator::Mutation mutation) {
+  const std::string subject = mutation.subject;
+  if (!pending_subjects_.insert(subject).second) return;
+  log_.CommitUserChange("", std::move(mutation),
+                        guard_.WrapCallback([this, subject](const Status& status) {
+                          pending_subjects_.erase(subject);
+                          HandleError(status);
+                        }));
+}
+
+// A later tick repeats whatever has failed.
+void BatchRunner::HandleError(const Status& status) {
+  if (status.GetCode() == StatusCode::kCorruption) return log_.ReloadMirror();
+  if (status.GetCode() == StatusCode::kIoError || status.GetCode() == StatusCode::kInvalidArgument)
+    spdlog::error("cannot run a batch: {}", status.GetMessage());
+}
+
+}  // namespace codedlm::batch

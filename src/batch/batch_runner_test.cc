@@ -1,0 +1,240 @@
+// Batches on whole request logs, in virtual time. A stand-in for the API submits their lines.
+
+#include "batch/batch_runner.h"
+
+#include <gmock/gmock.h>
+
+#include "coordinator/control/log/log_fixture.h"
+
+namespace codedlm::batch {
+namespace {
+
+using coordinator::RequestState;
+using proto::BatchValue;
+using proto::FileValue;
+using ::testing::Each;
+
+class BatchRunnerTest : public coordinator::RequestLogTest {
+ protected:
+  void SetUp() override {
+    StartStation();
+    for (uint32_t id = 0; id < 3; ++id) StartRunner(id);
+  }
+
+  void StartRunner(uint32_t id) {
+    const auto run_on_worker = [this, id](const std::string&, const ComputeTask& task) {
+      task.work(0);
+      loops_[id].PostTask(task.on_done);
+    };
+    runners_[id].emplace(
+        loops_[id], GetLog(id),
+        RunnerServices{std::bind_front(&BatchRunnerTest::StartCall, this, id), run_on_worker});
+  }
+
+  void KillCoordinator(uint32_t id) {
+    runners_[id].reset();
+    KillReplica(id);
+  }
+
+  void RestartCoordinator(uint32_t id) {
+    StartReplica(id);
+    StartRunner(id);
+  }
+
+  std::shared_ptr<void> StartCall(uint32_t id, const BatchValue& batch, const std::string& key,
+                                  const std::string& body,
+                                  const std::function<void(LineResponse)>& on_done) {
+    const auto subscription = std::make_shared<coordinator::Subscription>();
+    const auto on_update = [=, this](const coordinator::RequestUpdate& update) {
+      if (!update.status.IsOk()) return on_done({503});
+      if (!update.request->IsFinished()) return;
+      if (update.request->state != RequestState::kLengthReached)
+        return on_done({503, update.request->id, R"({"error":{"code":"request_refused"}})"});
+      on_done({200, update.request->id,
+               FormatJson({{"tokens", update.request->answer},
+                           {"padding", std::string(padding_size_, ' ')}})});
+    };
+    GetLog(id).SubmitRequest(MakeLineSpec(batch, Json::parse(body)["seed"]), key,
+                             [=, this, weak = std::weak_ptr(subscription)](const auto& request) {
+                               if (weak.expired()) return;
+                               if (!request.IsOk()) return on_done({429});
+                               *weak.lock() =
+                                   GetLog(id).SubscribeToRequest((*request)->id, on_update);
+                             });
+    return subscription;
+  }
+
+  coordinator::RequestSpec MakeLineSpec(const BatchValue& batch, uint64_t seed) const {
+    return {.user = batch.header().user(),
+            .prompt = {1, 2, 3},
+            .parameters = {.max_token_count = token_count_, .sampling = {.seed = seed}},
+            .is_background = true,
+            .batch_id = batch.header().id()};
+  }
+
+  Status CommitChange(coordinator::Mutation mutation, uint32_t id = 2) {
+    return AwaitResult<Status>(
+        [&](auto on_done) { GetLog(id).CommitUserChange("", mutation, on_done); });
+  }
+
+  proto::RecordHeader MakeHeader(const std::string& user) {
+    proto::RecordHeader header;
+    header.set_id(fmt::format("{:04}", ++record_count_));
+    header.set_user(user);
+    header.set_retention_seconds(120);
+    return header;
+  }
+
+  BatchValue CreateBatch(uint32_t line_count, const std::string& user = "user") {
+    std::string text;
+    for (uint32_t number = 1; number <= line_count; ++number)
+      text += fmt::format(R"({{"custom_id":{0},"body":{{"seed":{0}}}}}{1:200})"
+                          "\n",
+                          number, "");
+    FileValue file;
+    *file.mutable_header() = MakeHeader(user);
+    file.set_request_count(line_count);
+    const auto chunks = std::make_shared<std::vector<std::string>>(ParseInputFile(text)->chunks);
+    EXPECT_TRUE(CommitChange(MakeUpload(file, chunks)).IsOk());
+    BatchValue batch;
+    *batch.mutable_header() = MakeHeader(user);
+    batch.set_input_file_id(file.header().id());
+    EXPECT_TRUE(CommitChange(MakeBatchCreation(batch)).IsOk());
+    return batch;
+  }
+
+  const ValueTree& GetValues() { return GetLog(2).GetState().GetBatchValues(); }
+
+  // The result is empty while the mirror loads.
+  BatchValue ReadBatch(const BatchValue& batch) {
+    Result<BatchValue> current = ReadRecord<BatchValue>(GetValues(), MakeRecordKey(batch));
+    return current.IsOk() ? *std::move(current) : BatchValue();
+  }
+
+  void WaitForResults(const BatchValue& batch, uint32_t count) {
+    ASSERT_TRUE(RunUntil([&] { return ReadBatch(batch).outputs().line_count() >= count; }));
+  }
+
+  void ExpectAllResults(const BatchValue& batch, uint32_t count) {
+    WaitForResults(batch, count);
+    EXPECT_EQ(ReadBatch(batch).state(), BatchValue::COMPLETED);
+    const auto entries = GetValues().ListEntries(
+        UserKeys(batch.header().user()).MakeDataDirectory(MakeResultFileId(batch, false)));
+    ASSERT_EQ(entries.size(), count);
+    for (uint32_t index = 0; index < count; ++index) {
+      const Json line = Json::parse(*entries[index].DecodeContent());
+      EXPECT_EQ(line["custom_id"], index + 1);
+      EXPECT_EQ(line["response"]["body"]["tokens"].get<std::vector<TokenId>>(),
+                ComputeFakeAnswer(MakeLineSpec(batch, index + 1)));
+    }
+  }
+
+  std::array<std::optional<BatchRunner>, 3> runners_;
+  uint32_t token_count_ = 20;
+  size_t padding_size_ = 0;
+  int record_count_ = 0;
+};
+
+TEST_F(BatchRunnerTest, EachLineHasOneRequestAndOneResultThroughRestarts) {
+  const BatchValue batch = CreateBatch(700);
+  WaitForResults(batch, 100);
+  KillCoordinator(0);
+  WaitForResults(batch, 300);
+  RestartCoordinator(0);
+  WaitForResults(batch, 450);
+  for (uint32_t id = 0; id < 3; ++id) KillCoordinator(id);
+  for (uint32_t id = 0; id < 3; ++id) RestartCoordinator(id);
+  ExpectAllResults(batch, 700);
+  EXPECT_EQ(GetLog(2).ListRequests().size(), 700);
+}
+
+TEST_F(BatchRunnerTest, RepeatedCommitOfAResultCountsOnce) {
+  SetPauseReason("no devices");
+  const BatchValue batch = CreateBatch(2);
+  for (const uint32_t id : {0, 1})
+    EXPECT_TRUE(CommitChange(MakeResultCommit(batch, {{1, id == 1, "result\n"}}, 0), id).IsOk());
+  RunFor(1);
+  EXPECT_EQ(ReadBatch(batch).outputs().line_count(), 1);
+  EXPECT_EQ(ReadBatch(batch).errors().line_count(), 0);
+  EXPECT_EQ(ReadBatch(batch).state(), BatchValue::ACTIVE);
+}
+
+TEST_F(BatchRunnerTest, OutageBeyondTheRefusalTimeoutFailsNoLine) {
+  token_count_ = 200;
+  const BatchValue batch = CreateBatch(20);
+  ASSERT_TRUE(RunUntil([&] { return CountStarts() > 0; }));
+  SetPauseReason("no devices");
+  RunFor(65 * BatchRunner::kMaxAttemptCount);
+  EXPECT_EQ(GetLog(2).GetStationStatus().counters.refused_requests, 20);
+  SetPauseReason("");
+  ExpectAllResults(batch, 20);
+}
+
+TEST_F(BatchRunnerTest, SmallBatchOfAnotherUserDoesNotWaitForALargeOne) {
+  const BatchValue large = CreateBatch(2000);
+  WaitForResults(large, 1);
+  ExpectAllResults(CreateBatch(10, "other"), 10);
+  EXPECT_LT(ReadBatch(large).outputs().line_count(), 1000);
+}
+
+TEST_F(BatchRunnerTest, RevocationCancelsTheBatchAlthoughTheUserGetsANewKey) {
+  token_count_ = 5000;
+  ASSERT_TRUE(CommitChange(coordinator::MakeKeyAddition(1)).IsOk());
+  const BatchValue batch = CreateBatch(10);
+  ASSERT_TRUE(RunUntil([&] { return CountStarts() == 10; }));
+  for (auto& runner : runners_) runner.reset();
+  ASSERT_TRUE(CommitChange(coordinator::MakeApiKeyRevocation("user")).IsOk());
+  ASSERT_TRUE(CommitChange(coordinator::MakeKeyAddition(2)).IsOk());
+  for (uint32_t id = 0; id < 3; ++id) StartRunner(id);
+  RunFor(3);
+  EXPECT_EQ(ReadBatch(batch).error_code(), "key_revoked");
+  EXPECT_THAT(CountJobs(), Each(0));
+}
+
+TEST_F(BatchRunnerTest, BatchFailsAtTheQuotaAndKeepsItsResults) {
+  padding_size_ = 200'000;
+  const BatchValue batch = CreateBatch(100);
+  ASSERT_TRUE(RunUntil([&] { return ReadBatch(batch).state() == BatchValue::FAILED; }));
+  EXPECT_EQ(ReadBatch(batch).outputs().line_count(), 83);
+  EXPECT_LE(GetValues().GetTotals(kUsersDirectory).charged_bytes, kMaxStoredBytes / 2);
+  padding_size_ = 0;
+  ExpectAllResults(CreateBatch(5, "other"), 5);
+  const auto output = ReadRecord<FileValue>(
+      GetValues(), UserKeys("user").MakeFileKey(MakeResultFileId(batch, false)));
+  FileValue upload;
+  *upload.mutable_header() = MakeHeader("user");
+  const auto chunks = std::make_shared<std::vector<std::string>>(1, "line\n");
+  EXPECT_EQ(CommitChange(MakeUpload(upload, chunks)).GetCode(), StatusCode::kResourceExhausted);
+  EXPECT_TRUE(CommitChange(MakeFileDeletion(*output)).IsOk());
+  EXPECT_TRUE(CommitChange(MakeUpload(upload, chunks)).IsOk());
+}
+
+TEST_F(BatchRunnerTest, RetentionStartsAtTheEndAndContinuesAfterARestart) {
+  SetPauseReason("no devices");
+  const BatchValue batch = CreateBatch(3);
+  RunFor(300);  // Beyond the retention of its input.
+  SetPauseReason("");
+  ExpectAllResults(batch, 3);
+  RunFor(119);
+  ExpectAllResults(batch, 3);
+  for (uint32_t id = 0; id < 3; ++id) KillCoordinator(id);
+  for (uint32_t id = 0; id < 3; ++id) RestartCoordinator(id);
+  RunFor(190);
+  EXPECT_EQ(GetValues().GetTotals(kUsersDirectory).key_count, 0);
+}
+
+TEST_F(BatchRunnerTest, DamagedInputIsReadFromTheStoreAgain) {
+  SetPauseReason("no devices");
+  RunFor(2);
+  const BatchValue batch = CreateBatch(3);
+  RunFor(1);
+  const ValueTree::Entry* chunk = GetLog(0).GetState().GetBatchValues().FindEntry(
+      UserKeys("user").MakeDataKey(batch.input_file_id(), 0));
+  std::string& value = *std::const_pointer_cast<std::string>(chunk->value);
+  value[value.find(R"("seed":1)") + 7] = '9';
+  SetPauseReason("");
+  ExpectAllResults(batch, 3);
+}
+
+}  // namespace
+}  // namespace codedlm::batch
