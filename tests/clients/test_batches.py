@@ -111,7 +111,7 @@ def test_invalid_body_fails_only_its_line(shared_station):
         len(client.files.content(f.id).content) for f in files
     ]
 
-    with pytest.raises(openai.BadRequestError, match="line 4: .* as in line 2"):
+    with pytest.raises(openai.BadRequestError, match=r"line 4: .* as in line 2"):
         create_batch(client, content + content[5:], "/v1/responses")
     with pytest.raises(openai.BadRequestError, match="line 1: it is not UTF-8"):
         create_batch(client, content.decode("utf-8-sig").encode("utf-16"))
