@@ -40,14 +40,15 @@ class MessagePath {
 
 class TransportPath final : public MessagePath {
  public:
-  TransportPath() {
+  explicit TransportPath(bool uses_reply_datagrams) {
     const auto create_connections = [](Node& node, TlsTransportOptions options) {
       options.limits.padding_header = MakePaddingHeader();
       return *CreateTlsTransport(node.loop, std::move(options));
     };
     owner_.transport = AddMulticastSender(
         owner_.loop, create_connections(owner_, network_.MakeCoordinatorOptions()),
-        {DrawMulticastGroup(network_.GetCoordinatorEndpoint().port), /*uses_relays=*/true});
+        {DrawMulticastGroup(network_.GetCoordinatorEndpoint().port), /*uses_relays=*/true,
+         uses_reply_datagrams});
     owner_.transport->SetHandler(owner_);
     for (uint32_t slot = 0; slot < kDeviceCount; ++slot) {
       Node& device = devices_[slot];
@@ -268,7 +269,7 @@ struct Layer {
 // The two paths alternate, so that other load on the machine affects them equally.
 void RunLayers(benchmark::State& state) {
   const Layer layer{Bytes(state.range(0) != 0 ? kEvictionBytes : 0, 1)};
-  TransportPath transport_path;
+  TransportPath transport_path(/*uses_reply_datagrams=*/state.range(1) != 0);
   SocketPath socket_path;
   PathTimers transport_timers;
   PathTimers socket_timers;
@@ -285,7 +286,7 @@ void RunLayers(benchmark::State& state) {
   }
 }
 
-BENCHMARK(RunLayers)->ArgName("cold")->DenseRange(0, 1)->Iterations(40);
+BENCHMARK(RunLayers)->ArgNames({"cold", "udp"})->ArgsProduct({{0, 1}, {0, 1}})->Iterations(40);
 
 }  // namespace
 }  // namespace codedlm::net
