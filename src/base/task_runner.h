@@ -12,6 +12,9 @@ struct ComputeTask {
   uint32_t lane = 0;
   // A bulk task starts only when no other task waits.
   bool is_bulk = false;
+  // A yielding task is one step of a long computation. It starts only when no other task waits,
+  // except bulk ones.
+  bool is_yielding = false;
   // A small task runs on the loop's thread, because waking a worker would take longer.
   bool is_small = false;
   // Runs on any thread. `thread_index` is below GetThreadCount(), and differs between tasks that

@@ -14,8 +14,13 @@ constexpr Duration kLoopSlice = std::chrono::microseconds(50);
 
 }  // namespace
 
+void WorkerPool::TaskQueue::PushTask(ComputeTask task) {
+  const Priority non_bulk_priority = task.is_yielding ? kYielding : kNormal;
+  tasks_[task.is_bulk ? kBulk : non_bulk_priority].push_back(std::move(task));
+}
+
 ComputeTask WorkerPool::TaskQueue::PopTask() {
-  std::deque<ComputeTask>& tasks = tasks_[tasks_[0].empty()];
+  std::deque<ComputeTask>& tasks = *std::ranges::find_if_not(tasks_, std::ranges::empty);
   ComputeTask task = std::move(tasks.front());
   tasks.pop_front();
   return task;
@@ -94,7 +99,7 @@ void WorkerPool::RunLoopTasks() {
 }
 
 std::optional<ComputeTask> WorkerPool::TakeLoopTask(bool allows_bulk) {
-  if (loop_tasks_.CountTasks(/*is_bulk=*/false) > 0) return loop_tasks_.PopTask();
+  if (loop_tasks_.CountNonBulkTasks() > 0) return loop_tasks_.PopTask();
   if (!workers_.empty()) {
     const std::unique_lock lock = LockWithSpinning(mutex_);
     if (HasTaskForLoop()) return worker_tasks_.PopTask();
@@ -105,7 +110,7 @@ std::optional<ComputeTask> WorkerPool::TakeLoopTask(bool allows_bulk) {
 
 bool WorkerPool::HasTaskForLoop() const {
   const size_t free_count = std::ranges::count(running_lanes_, std::optional<uint32_t>());
-  return options_.uses_loop_thread && worker_tasks_.CountTasks(/*is_bulk=*/false) > free_count;
+  return options_.uses_loop_thread && worker_tasks_.CountNonBulkTasks() > free_count;
 }
 
 bool WorkerPool::WaitForTask(std::unique_lock<std::mutex>& lock) {

@@ -39,15 +39,17 @@ class WorkerPool final : public TaskRunner {
  private:
   class TaskQueue {
    public:
-    bool IsEmpty() const { return tasks_[0].empty() && tasks_[1].empty(); }
-    size_t CountTasks(bool is_bulk) const { return tasks_[is_bulk].size(); }
-    size_t CountTasks() const { return tasks_[0].size() + tasks_[1].size(); }
-    void PushTask(ComputeTask task) { tasks_[task.is_bulk].push_back(std::move(task)); }
+    bool IsEmpty() const { return CountTasks() == 0; }
+    size_t CountNonBulkTasks() const { return tasks_[kNormal].size() + tasks_[kYielding].size(); }
+    size_t CountTasks() const { return CountNonBulkTasks() + tasks_[kBulk].size(); }
+    void PushTask(ComputeTask task);
     ComputeTask PopTask();
     void RemoveLane(uint32_t lane);
 
    private:
-    std::array<std::deque<ComputeTask>, 2> tasks_;  // By is_bulk.
+    enum Priority : uint8_t { kNormal, kYielding, kBulk, kPriorityCount };
+
+    std::array<std::deque<ComputeTask>, kPriorityCount> tasks_;
   };
 
   void ScheduleLoopTasks();

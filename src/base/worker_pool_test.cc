@@ -57,6 +57,23 @@ TEST(WorkerPoolTest, LoopRunsBulkTasksLastAndNoneInsideSubmit) {
   EXPECT_THAT(order, ElementsAre(1, 2, 0));
 }
 
+TEST(WorkerPoolTest, LaterTaskOvertakesYieldingTasksWhichPrecedeBulkTasks) {
+  ManualLoop loop;
+  WorkerPool pool(loop, 0);
+  std::vector<int> order;
+  const auto do_nothing = [](size_t /*thread_index*/) {};
+  for (const int index : {0, 1, 2}) {
+    pool.SubmitTask(
+        {.is_bulk = index == 0, .is_yielding = true, .work = do_nothing, .on_done = [&, index] {
+           order.push_back(index);
+           if (index != 1) return;
+           pool.SubmitTask({.work = do_nothing, .on_done = [&] { order.push_back(3); }});
+         }});
+  }
+  loop.RunUntil([&] { return order.size() == 4; });
+  EXPECT_THAT(order, ElementsAre(1, 3, 2, 0));
+}
+
 TEST(WorkerPoolTest, WorkersRunConcurrentlyAndCompleteOnTheLoop) {
   ManualLoop loop;
   WorkerPool pool(loop, 3);

@@ -11,8 +11,9 @@ constexpr size_t kMaxActiveFetchCount = 8;
 // Attention that reads fewer bytes for all its rows together, in about 10 microseconds, is not
 // worth a worker.
 constexpr size_t kMinWorkerBytes = 64 << 10;
-// What attention reads in about 0.3 ms, counting each row's reads.
-constexpr size_t kMaxTaskBytes = 4 << 20;
+// What attention reads in about 0.1 ms, counting each row's reads at 8 bits. Another lane's reply
+// waits for at most one task.
+constexpr size_t kMaxTaskBytes = 1 << 20;
 
 }  // namespace
 
@@ -176,6 +177,7 @@ void LayerAttention::AttendLocally() {
   for (size_t index = 0; index < task_count_; ++index) {
     tasks_.SubmitTask({.lane = request_->lane(),
                        .is_bulk = request_->is_bulk(),
+                       .is_yielding = task_count_ > 1,
                        .is_small = byte_count < kMinWorkerBytes,
                        .work = [this, index](size_t /*thread_index*/) { AttendKvHeads(index); },
                        .on_done =
