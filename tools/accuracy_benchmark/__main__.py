@@ -7,8 +7,14 @@ from pathlib import Path
 import numpy as np
 from tokenizers import Tokenizer
 
-from accuracy_benchmark.chats import Turn, check_retrieval, format_chat_text, sample_turns
-from accuracy_benchmark.divergence import report_divergences
+from accuracy_benchmark.chats import (
+    Turn,
+    check_retrieval,
+    compute_value_logprobs,
+    format_chat_text,
+    sample_turns,
+)
+from accuracy_benchmark.divergence import format_mean, report_divergences
 
 
 def read_turns(path: Path) -> list[Turn]:
@@ -49,7 +55,27 @@ def print_retrieval(arguments: argparse.Namespace, tokenizer: Tokenizer) -> None
         )
 
 
-COMMANDS = {"chats": write_chats, "divergence": print_divergences, "retrieval": print_retrieval}
+def print_likelihoods(arguments: argparse.Namespace, tokenizer: Tokenizer) -> None:
+    turns = read_turns(arguments.text_file)
+    print("Probability of the right value; less the first model's; its log; less the first model's")
+    results = []
+    for directory in arguments.models:
+        chats = [
+            compute_value_logprobs(directory, turns, tokenizer, seed, arguments.window_length)
+            for seed in range(arguments.window_count)
+        ]
+        results.append(np.concatenate(chats))
+        first, last = results[0], results[-1]
+        columns = [np.exp(last), np.exp(last) - np.exp(first), last, last - first]
+        print(f"{directory}: {'; '.join(map(format_mean, columns))}", flush=True)
+
+
+COMMANDS = {
+    "chats": write_chats,
+    "divergence": print_divergences,
+    "retrieval": print_retrieval,
+    "likelihood": print_likelihoods,
+}
 
 
 def main() -> None:

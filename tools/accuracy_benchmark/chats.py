@@ -1,5 +1,6 @@
 """Chats on farming, and the retrieval of doses and codes that are buried in them."""
 
+import json
 import random
 import re
 from dataclasses import dataclass
@@ -8,6 +9,7 @@ from pathlib import Path
 from tokenizers import Tokenizer
 
 from load_tool.checker import compute_reference_answers
+from load_tool.station import get_binary_path, run_command
 
 Turn = tuple[str, str]  # A user's message and its answer.
 
@@ -83,13 +85,42 @@ def bury_facts(
     raise ValueError(f"the {len(turns)} turns have fewer than {token_count} tokens")
 
 
+def draw_chat(
+    turns: list[Turn], tokenizer: Tokenizer, seed: int, token_count: int
+) -> tuple[list[Fact], list[Turn]]:
+    generator = random.Random(seed)
+    facts = draw_facts(generator)
+    return facts, bury_facts(facts, generator.sample(turns, len(turns)), tokenizer, token_count)
+
+
+def compute_value_logprobs(
+    model_directory: Path, turns: list[Turn], tokenizer: Tokenizer, seed: int, token_count: int
+) -> list[float]:
+    """Appends each fact's question and right answer to a chat, and scores the answers' values."""
+    facts, chat = draw_chat(turns, tokenizer, seed, token_count)
+    random.Random(seed).shuffle(facts)
+    value_spans = []
+    for fact in facts:
+        chat.append((fact.question, fact.statement))
+        value_spans.append((format_chat_text(chat).rindex(fact.value), len(fact.value)))
+    encoding = tokenizer.encode(format_chat_text(chat))
+    output = run_command(
+        *(get_binary_path(), "reference", "--model", model_directory, "--perplexity"),
+        input_text=json.dumps({"prompt": encoding.ids, "max_tokens": 1}),
+    )
+    # The first token has no log probability.
+    tokens = list(zip(encoding.offsets[1:], json.loads(output)["prompt_logprobs"], strict=True))
+    return [
+        sum(logprob for (begin, end), logprob in tokens if offset < end and begin < offset + length)
+        for offset, length in value_spans
+    ]
+
+
 def check_retrieval(
     model_directory: Path, turns: list[Turn], tokenizer: Tokenizer, seed: int, token_count: int
 ) -> list[bool]:
     """Returns for each fact of one chat whether the first number of the greedy answer is right."""
-    generator = random.Random(seed)
-    facts = draw_facts(generator)
-    chat = bury_facts(facts, generator.sample(turns, len(turns)), tokenizer, token_count)
+    facts, chat = draw_chat(turns, tokenizer, seed, token_count)
     # Small models often evade a question, so each answer begins with the statement.
     prompts = [
         format_chat_text([*chat, (fact.question, fact.statement)]).rpartition(f" {fact.value}")[0]
