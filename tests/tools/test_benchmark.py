@@ -30,7 +30,7 @@ def run_benchmark(model_directory, *measures):
 def test_measures_print_figures_and_check_answers(tiny_model):
     measures = ["fault-cost:30", "decode:2", "interference:3", "slow-device:2", "leader-loss:6"]
     measures += ["prompt:200", "question:200", "long-prompt:2", "context:3", "rebuild:2"]
-    measures += ["slow-leader:4", "sessions:3"]
+    measures += ["slow-leader:4", "sessions:3", "owner-loss:3"]
     options = ["--stalls", "per-second", "--scale-memory", "--variant", "--boards 14"]
     result = run_benchmark(tiny_model, *measures, *options)
     assert result.returncode == 0, result.stdout + result.stderr

@@ -79,10 +79,16 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--tokens", type=int, default=64, help="tokens per answer")
     parser.add_argument(
+        "--settling-tokens",
+        type=int,
+        default=400,
+        help="untimed answer tokens of sessions, during which a new owner fetches the context",
+    )
+    parser.add_argument(
         "--prompt-scale",
         type=float,
         default=1,
-        help="multiplies the prompt lengths of peak, context, sessions, rebuild and long-prompt",
+        help="multiplies the prompt lengths of peak, context, long-prompt and the long sessions",
     )
     parser.add_argument(
         "--window-s",
@@ -128,6 +134,7 @@ def measure_variant(variant: str, arguments: argparse.Namespace) -> list[RunHist
         preset=arguments.preset,
         seed=arguments.seed,
         answer_token_count=arguments.tokens,
+        settling_token_count=arguments.settling_tokens,
         prompt_scale=arguments.prompt_scale,
         window_s=arguments.window_s,
         has_faults=not arguments.no_faults,

@@ -11,6 +11,7 @@ from benchmark_tool import figures
 from benchmark_tool.limits import format_limits
 from benchmark_tool.resource_usage import ResourceUsage, sample_resource_usage
 from benchmark_tool.station_driver import StationDriver
+from load_tool.generators import make_fault
 from load_tool.history import ClientHistory, RunHistory
 from load_tool.runner import RunOptions
 from load_tool.workload import JsonObject
@@ -20,9 +21,6 @@ SESSION_TOKEN_COUNT = 4000
 QUESTION_TOKEN_COUNT = 4
 # An answer may get this many further tokens while it waits for the others to start.
 SPARE_TOKEN_COUNT = 64
-# A cached session can get another owner than the one that computed it. That owner then fetches its
-# blocks from the devices, or computes evicted ones again, during about this many answer tokens.
-SETTLING_TOKEN_COUNT = 400
 
 
 @dataclass(frozen=True)
@@ -144,13 +142,10 @@ def measure_context(driver: StationDriver, request_count: int) -> str:
 def measure_sessions(driver: StationDriver, request_count: int) -> str:
     """Compares decode at distinct long contexts with decode at short ones."""
     options = driver.options
-    settling_count = round(SETTLING_TOKEN_COUNT * options.prompt_scale)
+    settling_count = round(options.settling_token_count * options.prompt_scale)
     max_tokens = settling_count + options.answer_token_count + SPARE_TOKEN_COUNT
-    # Admission reserves memory for the prompt and max_tokens, so they total the session's length.
-    session_token_count = round(SESSION_TOKEN_COUNT * options.prompt_scale)
-    token_count = max(session_token_count - max_tokens - QUESTION_TOKEN_COUNT, 1)
     short = _run_cached_contexts(driver, [driver.make_prefix(1) for _ in range(request_count)])
-    prefixes = [driver.make_prefix(token_count) for _ in range(request_count)]
+    prefixes = _make_session_prefixes(driver, request_count, max_tokens)
     long = _run_cached_contexts(driver, prefixes, settling_count)
     ratio = "n/a"
     if short.tokens_per_s and long.tokens_per_s:
@@ -161,25 +156,68 @@ def measure_sessions(driver: StationDriver, request_count: int) -> str:
     )
 
 
+def measure_rebuild(driver: StationDriver, request_count: int) -> str:
+    """Reboots a device under distinct contexts, because it rebuilds a shared block only once."""
+    driver.warm_up(has_faults=driver.options.has_faults)
+    name = driver.choose_honest_device().name
+    faults = [make_fault("kill", name, 0.25), make_fault("restart", name, 0.25)]
+    return f"{name}, {_run_sessions_with_faults(driver, request_count, faults)}"
+
+
+def measure_owner_loss(driver: StationDriver, request_count: int) -> str:
+    """Kills the leader under long contexts. The interval after the second mark is steady."""
+    faults = [
+        make_fault("kill", "coordinator:leader", 0.25),
+        make_fault("mark", "all", 0.5),
+        make_fault("mark", "all", 0.75),
+        make_fault("restart", "coordinator:stopped", 1),
+    ]
+    return _run_sessions_with_faults(driver, request_count, faults)
+
+
+def _run_sessions_with_faults(
+    driver: StationDriver, request_count: int, faults: list[JsonObject]
+) -> str:
+    max_tokens = driver.options.answer_token_count
+    prefixes = _make_session_prefixes(driver, request_count, max_tokens)
+    _cache_prefixes(driver, prefixes)
+    document = _make_document(driver, prefixes, max_tokens)
+    history = driver.run_document(document | {"faults": [make_fault("mark", "all", 0.05), *faults]})
+    return figures.format_peak_memory(history) + figures.format_intervals(history)
+
+
+def _make_session_prefixes(driver: StationDriver, count: int, max_tokens: int) -> list[JsonObject]:
+    """Admission reserves memory for the prompt and `max_tokens`, which total a session's length."""
+    session_token_count = round(SESSION_TOKEN_COUNT * driver.options.prompt_scale)
+    token_count = max(session_token_count - max_tokens - QUESTION_TOKEN_COUNT, 1)
+    return driver.make_session_prefixes(count, token_count)
+
+
+def _make_document(
+    driver: StationDriver, prefixes: list[JsonObject], max_tokens: int
+) -> JsonObject:
+    requests = driver.make_requests(len(prefixes), QUESTION_TOKEN_COUNT, max_tokens)
+    names = [str(prefix["seed"]) for prefix in prefixes]
+    return {
+        "prefixes": dict(zip(names, prefixes, strict=True)),
+        "requests": [r | {"prefix": name} for r, name in zip(requests, names, strict=True)],
+        "faults": [],
+    }
+
+
+def _cache_prefixes(driver: StationDriver, prefixes: list[JsonObject]) -> None:
+    driver.warm_up(has_faults=driver.options.has_faults)
+    # A few answer tokens also make a shared prefix resident on every owner.
+    history = driver.run_document(_make_document(driver, prefixes, 8))
+    computed_count = history.counters.get("codedlm_prefilled_tokens_total", 0)
+    print(f"cached {computed_count:.0f} tokens in {history.duration_s:.0f} s", file=sys.stderr)
+
+
 def _run_cached_contexts(
     driver: StationDriver, prefixes: list[JsonObject], settling_count: int = 0
 ) -> DecodeResult:
     """Runs one answer for each element of `prefixes`, after a run that has cached them."""
-    driver.warm_up(has_faults=driver.options.has_faults)
+    _cache_prefixes(driver, prefixes)
     token_count = driver.options.answer_token_count
-
-    def make_document(max_tokens: int) -> JsonObject:
-        requests = driver.make_requests(len(prefixes), QUESTION_TOKEN_COUNT, max_tokens)
-        names = [str(prefix["seed"]) for prefix in prefixes]
-        return {
-            "prefixes": dict(zip(names, prefixes, strict=True)),
-            "requests": [r | {"prefix": name} for r, name in zip(requests, names, strict=True)],
-            "faults": [],
-        }
-
-    # A few answer tokens also make a shared prefix resident on every owner.
-    history = driver.run_document(make_document(8))
-    computed_count = history.counters.get("codedlm_prefilled_tokens_total", 0)
-    print(f"cached {computed_count:.0f} tokens in {history.duration_s:.0f} s", file=sys.stderr)
-    document = make_document(settling_count + token_count + SPARE_TOKEN_COUNT)
+    document = _make_document(driver, prefixes, settling_count + token_count + SPARE_TOKEN_COUNT)
     return run_answers(driver, document, token_count, settling_count)

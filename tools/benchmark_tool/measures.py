@@ -1,6 +1,5 @@
 """The measures. Each takes a request count, and returns its figures as text."""
 
-import secrets
 from collections.abc import Callable
 
 from benchmark_tool import decode_window, figures, lone_question, rooflines
@@ -18,30 +17,6 @@ PEAK_REQUEST_COUNT = 100
 # Of the tokens. By then nearly every prompt of a burst is prefilled.
 LEADER_FAULT_FRACTION = 0.6
 SLOW_LEADER_CPU_FRACTION = 0.06
-
-
-def measure_rebuild(driver: StationDriver, request_count: int) -> str:
-    """Reboots a device under answers with long contexts.
-
-    The contexts are distinct, because a device rebuilds a shared block only once.
-    """
-    options = driver.options
-    driver.warm_up(has_faults=options.has_faults)
-    document = generators.generate_long_workload(
-        secrets.randbits(31),
-        options.preset,
-        has_faults=False,
-        request_count=request_count,
-        max_tokens=options.answer_token_count,
-        prompt_tokens=round(LONG_PROMPT_TOKEN_COUNT * options.prompt_scale),
-    )
-    name = driver.choose_honest_device().name
-    document["faults"] = [
-        generators.make_fault("mark", "all", 0.05),
-        generators.make_fault("kill", name, 0.25),
-        generators.make_fault("restart", name, 0.25),
-    ]
-    return name + figures.format_intervals(driver.run_document(document))
 
 
 def measure_prefill(driver: StationDriver, request_count: int) -> str:
@@ -193,7 +168,8 @@ MEASURES: dict[str, tuple[Callable[[StationDriver, int], str], int]] = {
     "single": (decode_window.measure_decode, 1),
     "context": (decode_window.measure_context, SESSION_COUNT),
     "sessions": (decode_window.measure_sessions, SESSION_COUNT),
-    "rebuild": (measure_rebuild, SESSION_COUNT),
+    "rebuild": (decode_window.measure_rebuild, SESSION_COUNT),
+    "owner-loss": (decode_window.measure_owner_loss, SESSION_COUNT),
     "prefill": (measure_prefill, 6),
     "interference": (measure_interference, SESSION_COUNT),
     "prompt": (lone_question.measure_prompt, QUESTION_TOKEN_COUNT),

@@ -5,6 +5,7 @@ import json
 import math
 import re
 import struct
+import sys
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -70,6 +71,9 @@ def make_memory_options(
     )
     share_ratio = (share_bytes + PLAN_ROUNDING_BYTES) / full_share_bytes
     device_bytes = scale_memory("memory of a device", "memory for cache shares", share_ratio)
+    print(
+        f"memory_bytes {coordinator_bytes / 1e6:.0f}/{device_bytes / 1e6:.0f} MB", file=sys.stderr
+    )
     return [
         *("--coordinator-option", f"memory_bytes={coordinator_bytes}"),
         *("--coordinator-option", f"device_memory_bytes={device_bytes}"),

@@ -27,6 +27,7 @@ class TrafficOptions:
     preset: str
     seed: int
     answer_token_count: int
+    settling_token_count: int
     prompt_scale: float
     window_s: float
     has_faults: bool
@@ -44,7 +45,7 @@ def draw_shared_prefixes(options: TrafficOptions) -> list[Prefix]:
 
 
 class StationDriver:
-    """Every prompt has new tokens, so no run finds the blocks of an earlier run in the cache."""
+    """Prompts have new tokens, so only runs of long sessions find an earlier run's blocks."""
 
     def __init__(
         self,
@@ -62,6 +63,7 @@ class StationDriver:
         self.histories: list[RunHistory] = []
         self._unused_prefixes = list(shared_prefixes)
         self._generator = random.Random(secrets.randbits(64))
+        self._session_seed = self._generator.getrandbits(47)
         self._is_warm = False
         self._is_faulty = False
         self._has_stalls = False
@@ -85,6 +87,10 @@ class StationDriver:
 
     def make_prefix(self, token_count: int) -> JsonObject:
         return {"seed": self._generator.getrandbits(48), "tokens": token_count}
+
+    def make_session_prefixes(self, count: int, token_count: int) -> list[JsonObject]:
+        """Returns distinct prefixes, which start with the same tokens in every call."""
+        return [{"seed": self._session_seed + i, "tokens": token_count} for i in range(count)]
 
     def make_requests(self, count: int, prompt_tokens: int, max_tokens: int) -> list[JsonObject]:
         return [
