@@ -117,18 +117,19 @@ TEST_F(EngineMergingTest, PausedOwnerDelaysTheOthersByAFractionOfOnePassAndRejoi
   EXPECT_THAT(accused_slots_, IsEmpty());
 }
 
-// The stall comes after the owners' last predictions of when their passes end.
+// The stall comes after the owners' last predictions of when their passes end. A long one also
+// makes their last pass times differ from those that they have announced.
 TEST_F(EngineMergingTest, OwnersStayInStepAfterAStallAtTheEndOfAPass) {
   StartRecordedStation();
   StartAnswers(30);
   WaitForTokens("0.0", 9);
-  for (int count = 0; count < 4; ++count) {
+  for (const Duration stall : {25ms, 25ms, 150ms, 25ms}) {
     requests_.clear();
     WaitUntil([&] {
       return !requests_.empty() && requests_.back().message.weights().matrix_index() == 92;
     });
     for (auto& [slot, node] : devices_) node->loop.PauseTasks();
-    scheduler_.RunFor(25ms);
+    scheduler_.RunFor(stall);
     for (auto& [slot, node] : devices_) node->loop.ResumeTasks();
     WaitForTokens("0.0", answers_["0.0"].size() + 1);
     ExpectMergedPasses();

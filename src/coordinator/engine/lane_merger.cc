@@ -97,10 +97,14 @@ void LaneMerger::OnCoordinatorDisconnected(uint32_t peer) {
   if (state_ == State::kWaiting) on_wake_();
 }
 
-bool LaneMerger::IsCompatible(const Peer& peer) const {
-  const Duration pass_time = microseconds(peer.notice.pass_microseconds());
+bool LaneMerger::IsRunning(const Peer& peer) const {
   return peer.notice.row_count() > 0 && loop_.GetTime() - peer.notice_time < kNoticeLifetime &&
-         pass_time <= ScaleDuration(pass_time_, kMaxPassTimeRatio) &&
+         !IsAtStart(peer);
+}
+
+bool LaneMerger::HasSimilarPassTime(const Peer& peer) const {
+  const Duration pass_time = microseconds(peer.notice.pass_microseconds());
+  return pass_time <= ScaleDuration(pass_time_, kMaxPassTimeRatio) &&
          pass_time_ <= ScaleDuration(pass_time, kMaxPassTimeRatio);
 }
 
@@ -116,11 +120,12 @@ TimePoint LaneMerger::FindWaitEnd() const {
   for (const Peer& peer : peers_) {
     const TimePoint ready_time =
         peer.notice_time + microseconds(peer.notice.remaining_microseconds());
-    if (!IsCompatible(peer) || IsAtStart(peer)) continue;
-    // The devices have kept this peer in step, whatever it has predicted. This wait is within
-    // kWaitFraction by itself, and the debt of the wait that formed the merge must not end it.
+    if (!IsRunning(peer)) continue;
+    // The devices have kept this peer in step, whatever it has predicted from an earlier pass. This
+    // wait is within kWaitFraction by itself, so the debt of the wait that formed the merge is
+    // ignored.
     if (peer.was_in_last_pass) end_time = std::max(end_time, state_time_ + lateness);
-    if (ready_time <= wait_deadline_)
+    if (HasSimilarPassTime(peer) && ready_time <= wait_deadline_)
       end_time = std::max(end_time, std::min(ready_time + lateness, wait_deadline_));
   }
   return end_time;

@@ -44,8 +44,9 @@ class LaneMerger final : private CoordinatorObserver {
                             const SharedBytes& payload) override;
   void OnCoordinatorDisconnected(uint32_t peer) override;
 
-  // Returns whether the peer's passes are current, and take about as long as this owner's.
-  bool IsCompatible(const Peer& peer) const;
+  // Returns whether a current notice says that the peer is past the start of a pass.
+  bool IsRunning(const Peer& peer) const;
+  bool HasSimilarPassTime(const Peer& peer) const;
   // Returns whether the peer waits for the others, or has only just started a pass.
   bool IsAtStart(const Peer& peer) const;
   // Returns until when the running peers are worth waiting for.
