@@ -66,6 +66,14 @@ void FleetNode::ConnectStation(coordinator::RequestLog& log, coordinator::Health
     return status.maintenance.is_drained ||
            !status.coordinators[status.coordinator_id].generator.impairment_reason.empty();
   });
+  generator_.SetSiblingLoadSource([&log] {
+    const coordinator::StationStatus status = log.GetStationStatus();
+    coordinator::EngineLoad load;
+    for (uint32_t id = 0; id < status.coordinators.size(); ++id) {
+      if (id != status.coordinator_id) load.AddEngine(status.coordinators[id].generator);
+    }
+    return load;
+  });
   health.ConnectPeers(channels_.GetChannel(kPeerHealthChannel), links_.GetStationName(),
                       links_.GetPeerNames());
   if (!membership_.registry) return;

@@ -20,6 +20,8 @@ constexpr Duration kPeerTimeout = seconds(3);
 constexpr Duration kPauseDelay = seconds(1);
 // For this long, a paused engine keeps the jobs that have a standby, which needs no recomputation.
 constexpr Duration kStandbyDelay = seconds(3);
+// Hosted jobs outlast the shortest demotion, because their recomputation takes longer than that.
+constexpr Duration kImpairmentDelay = seconds(4);
 // The jobs of a burst arrive within this time. Placing them together shortens the longest answer by
 // about a tenth; see journal/fleet.md.
 constexpr Duration kPlacementDelay = std::chrono::milliseconds(250);
@@ -223,7 +225,9 @@ void FleetGenerator::OnTokens(std::vector<GeneratedToken> tokens) {
 void FleetGenerator::OnStatus(GeneratorStatus status) {
   engine_status_time_ = loop_.GetTime();
   is_engine_ready_ = status.pause_reason.empty();
-  pass_meter_.RecordStatus(status, engine_status_time_);
+  station_load_ = sibling_load_;
+  station_load_.AddEngine(status);
+  pass_meter_.RecordLoad(station_load_, engine_status_time_);
   recent_start_count_ = 0;
   is_engine_full_ = status.waiting_job_count > 0;
   engine_block_limit_ = status.block_limit;
@@ -269,12 +273,15 @@ void FleetGenerator::RecallStalledJobs() {
 
 void FleetGenerator::RunTick() {
   is_impaired_ = impairment_check_ && impairment_check_();
+  if (!is_impaired_) unimpaired_time_ = loop_.GetTime();
+  sibling_load_ = get_sibling_load_();
   RecallStalledJobs();
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     if (peers_[index].offer && loop_.GetTime() - peers_[index].heard_time > kPeerTimeout)
       DropPeer(index);
     SendOffer(index);
-    if (HasEnginePaused() || is_impaired_) host_.ReturnJobs(index);
+    if (HasEnginePaused() || loop_.GetTime() - unimpaired_time_ > kImpairmentDelay)
+      host_.ReturnJobs(index);
   }
   for (int count = 0; count < kMaxMovesPerTick; ++count) {
     if (!IsEngineReady() || !MoveDelayedJob()) break;
@@ -306,6 +313,8 @@ void FleetGenerator::SendOffer(uint32_t peer_index) {
   offer.set_model_digest(std::string(ViewText(options_.model_digest)));
   offer.set_is_ready(IsEngineReady());
   offer.set_other_job_count(CountEngineJobs() - hosted_count);
+  offer.set_sibling_job_count(sibling_load_.job_count);
+  offer.set_prefill_token_count(station_load_.prefill_token_count);
   offer.set_max_total_token_count(options_.GetMaxTotalTokenCount());
   offer.set_job_limit(hosted_count + CountFreeHostingSlots());
   offer.set_block_limit(host_.CountBlocks(peer_index) + CountFreeHostingBlocks());

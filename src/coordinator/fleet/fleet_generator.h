@@ -38,9 +38,14 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
     is_removed_ = std::move(is_removed);
   }
 
-  // While `is_impaired` returns true, no job of a peer runs here.
+  // While `is_impaired` returns true, no job of a peer starts here, and running ones soon return.
   void SetImpairmentCheck(std::function<bool()> is_impaired) {
     impairment_check_ = std::move(is_impaired);
+  }
+
+  // `get_load` returns the sum over the other coordinators of this station.
+  void SetSiblingLoadSource(std::function<EngineLoad()> get_load) {
+    get_sibling_load_ = std::move(get_load);
   }
 
   // Call when the engine ends. The jobs of peers return to them.
@@ -125,6 +130,9 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   bool IsAwaitingStandby(const OwnJob& own) const;
 
   // fleet_placement.cc has this group.
+  // Of the whole station.
+  uint64_t CountStationJobs(std::optional<uint32_t> peer_index) const;
+  uint64_t CountPrefillTokens(std::optional<uint32_t> peer_index) const;
   uint64_t CountPendingTokens(std::optional<uint32_t> peer_index) const;
   PlacementTarget DescribeTarget(std::optional<uint32_t> peer_index) const;
   Targets ListTargets() const;
@@ -168,6 +176,7 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   GeneratorListener* listener_ = nullptr;
   std::function<bool(const std::string&)> is_removed_;
   std::function<bool()> impairment_check_;
+  std::function<EngineLoad()> get_sibling_load_ = [] { return EngineLoad(); };
   SharedPrefixes engine_prefixes_;
   PassMeter pass_meter_;
   JobHost host_;
@@ -177,7 +186,10 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   uint64_t delegated_job_count_ = 0;
   std::vector<Peer> peers_;
   PromptHistory engine_prompts_;
+  EngineLoad sibling_load_;       // As of the last tick.
   bool is_impaired_ = false;      // As of the last tick.
+  TimePoint unimpaired_time_;     // Of the last tick without an impairment.
+  EngineLoad station_load_;       // As of the engine's last status.
   bool is_engine_ready_ = false;  // These five are from the engine's last status.
   bool is_engine_full_ = false;
   uint32_t engine_block_limit_ = 0;

@@ -595,7 +595,50 @@ TEST_F(FleetGeneratorTest, StationThatWasSlowForItsOwnJobGetsFewerJobs) {
   }
   scheduler_.RunFor(seconds(1));
   StartJobs(0, 25);
-  EXPECT_THAT(CountEngineJobs(), ElementsAre(8, 1, 8, 8));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(9, 0, 8, 8));
+}
+
+TEST_F(FleetGeneratorTest, PlacementCountsTheJobsAndPromptsOfAPeersOtherCoordinators) {
+  stations_[1]->fleet.SetSiblingLoadSource([] { return EngineLoad{.job_count = 3}; });
+  stations_[2]->fleet.SetSiblingLoadSource(
+      [] { return EngineLoad{.job_count = 1, .prefill_token_count = kExpectedAnswerTokenCount}; });
+  scheduler_.RunFor(seconds(2));
+  StartJobs(0, 11);
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(4, 1, 2, 4));
+}
+
+TEST_F(FleetGeneratorTest, IdleCoordinatorOffersThePassTimeOfItsStation) {
+  for (uint32_t index = 0; index < kStationCount; ++index) {
+    stations_[index]->fleet.SetSiblingLoadSource([index] {
+      return EngineLoad{.job_count = 1, .pass_time = milliseconds(index == 1 ? 300 : 150)};
+    });
+  }
+  scheduler_.RunFor(seconds(5));
+  StartJobs(0, 9);
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(3, 0, 3, 3));
+}
+
+TEST_F(FleetGeneratorTest, PassTimeThatOtherCoordinatorsExplainMovesNoJob) {
+  for (auto& station : stations_) station->engine.row_time = milliseconds(150);
+  for (uint32_t index = 0; index < kStationCount; ++index) {
+    StartJobs(index, 1, 20);
+    ExpectFullAnswers(index);
+  }
+  StartJobs(0, 3);
+  ASSERT_THAT(CountEngineJobs(), ElementsAre(2, 1, 0, 0));
+  stations_[1]->engine.row_time = milliseconds(450);
+  stations_[1]->fleet.SetSiblingLoadSource([] { return EngineLoad{.job_count = 3}; });
+  scheduler_.RunFor(seconds(30));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(2, 1, 0, 0));
+}
+
+TEST_F(FleetGeneratorTest, HostedJobOutlastsTheShortestDemotion) {
+  StartJobs(0, 3);
+  stations_[1]->fleet.SetImpairmentCheck([] { return true; });
+  scheduler_.RunFor(seconds(3));
+  stations_[1]->fleet.SetImpairmentCheck([] { return false; });
+  scheduler_.RunFor(seconds(2));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(2, 1, 0, 0));
 }
 
 TEST_F(FleetGeneratorTest, JobFollowsASharedPrefixThatAPeerComputedForItself) {

@@ -12,19 +12,33 @@ namespace {
 // A move recomputes the job's cache, so a job stays at least this long, and then moves only if its
 // answer would end kMinMoveSpeedup times sooner, at a peer that has been reachable for as long.
 constexpr Duration kMinPlacementAge = std::chrono::seconds(5);
-constexpr double kMinMoveSpeedup = 2;
+constexpr double kMinMoveSpeedup = 1.5;
 
 }  // namespace
 
+uint64_t FleetGenerator::CountStationJobs(std::optional<uint32_t> peer_index) const {
+  if (!peer_index) return uint64_t{sibling_load_.job_count} + CountEngineJobs();
+  const proto::FleetOffer& offer = *peers_[*peer_index].offer;
+  return uint64_t{offer.sibling_job_count()} + offer.other_job_count() + CountOwnJobs(peer_index);
+}
+
+// The station's report includes this coordinator's jobs, apart from the latest ones.
+uint64_t FleetGenerator::CountPrefillTokens(std::optional<uint32_t> peer_index) const {
+  uint64_t own_count = 0;
+  for (const auto& [request_id, own] : jobs_) {
+    if (own.peer_index == peer_index) own_count += own.prefill_token_count;
+  }
+  return std::max<uint64_t>(own_count, peer_index ? peers_[*peer_index].offer->prefill_token_count()
+                                                  : station_load_.prefill_token_count);
+}
+
 uint64_t FleetGenerator::CountPendingTokens(std::optional<uint32_t> peer_index) const {
-  const uint64_t other_job_count =
-      peer_index ? peers_[*peer_index].offer->other_job_count() : host_.GetJobCount();
+  const uint64_t other_job_count = CountStationJobs(peer_index) - CountOwnJobs(peer_index);
   uint64_t token_count = other_job_count * kExpectedAnswerTokenCount;
   for (const auto& [request_id, own] : jobs_) {
-    if (own.peer_index != peer_index) continue;
-    token_count += own.prefill_token_count + EstimateAnswerTokenCount(own.job);
+    if (own.peer_index == peer_index) token_count += EstimateAnswerTokenCount(own.job);
   }
-  return token_count;
+  return token_count + CountPrefillTokens(peer_index);
 }
 
 PlacementTarget FleetGenerator::DescribeTarget(std::optional<uint32_t> peer_index) const {
@@ -34,7 +48,7 @@ PlacementTarget FleetGenerator::DescribeTarget(std::optional<uint32_t> peer_inde
             .free_job_count = HasEnginePaused() ? 0 : UINT32_MAX,
             .max_total_token_count = UINT32_MAX,
             .prompts = &engine_prompts_,
-            .job_count = CountEngineJobs(),
+            .job_count = CountStationJobs(std::nullopt),
             .station_name = options_.station_name,
             .shared_prefix_names = {names.begin(), names.end()}};
   }
@@ -46,7 +60,7 @@ PlacementTarget FleetGenerator::DescribeTarget(std::optional<uint32_t> peer_inde
           .prompts = &peers_[*peer_index].prompts,
           .free_block_count = CountFreePeerBlocks(*peer_index),
           .mask_version = offer.mask_version(),
-          .job_count = uint64_t{offer.other_job_count()} + CountOwnJobs(peer_index),
+          .job_count = CountStationJobs(peer_index),
           .station_name = options_.peer_names[*peer_index],
           .shared_prefix_names = {offer.shared_prefix_names().begin(),
                                   offer.shared_prefix_names().end()}};
@@ -161,6 +175,9 @@ bool FleetGenerator::MayMove(const OwnJob& own) const {
 bool FleetGenerator::MoveDelayedJob() {
   if (jobs_.empty()) return false;
   const Targets list = ListTargets();
+  std::vector<uint64_t> prefill_counts;
+  for (const auto& peer_index : list.peer_indexes)
+    prefill_counts.push_back(CountPrefillTokens(peer_index));
   const OwnJob* best_job = nullptr;
   std::optional<uint32_t> best_peer_index;
   double best_speedup = kMinMoveSpeedup;
@@ -176,7 +193,8 @@ bool FleetGenerator::MoveDelayedJob() {
     const double time = estimate_time(list.targets[source], own.prefill_token_count);
     for (size_t target = 0; target < list.targets.size(); ++target) {
       const double speedup =
-          time / estimate_time(list.targets[target], own.job.tokens.size() + answer_count);
+          time / estimate_time(list.targets[target],
+                               prefill_counts[target] + own.job.tokens.size() + answer_count);
       if (speedup <= best_speedup || !list.targets[target].CanRun(own.job) ||
           !IsStable(list.peer_indexes[target]))
         continue;

@@ -15,8 +15,8 @@ namespace {
 
 constexpr size_t kMaxHistoryPromptCount = 64;
 constexpr size_t kMaxSharedPrefixCount = 16;
-// A pass takes as long as this many rows in addition to its own; see journal/surge.md.
-constexpr uint32_t kPassOverheadRowCount = 2;
+// A pass takes as long as this many rows in addition to its station's; see journal/surge.md.
+constexpr uint32_t kPassOverheadRowCount = 7;
 
 using Placement = std::vector<std::optional<size_t>>;
 

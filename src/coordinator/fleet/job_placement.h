@@ -49,14 +49,14 @@ struct PlacementTarget {
   // while it decodes an answer of `answer_token_count` tokens.
   double EstimateTime(uint64_t token_count, uint32_t answer_token_count) const;
 
-  uint64_t pending_token_count = 0;  // Of the jobs that it already runs.
+  uint64_t pending_token_count = 0;  // Of the jobs that its station already runs.
   uint32_t free_job_count = 0;
   uint32_t max_total_token_count = 0;
   const PromptHistory* prompts = nullptr;
   uint32_t free_block_count = UINT32_MAX;
   // If set, it runs no masked or validated job of another version.
   std::optional<uint32_t> mask_version;
-  uint64_t job_count = 0;  // That it already runs.
+  uint64_t job_count = 0;  // That its station already runs.
   double slowness = 1;     // See ComputeSlowness.
   std::string station_name;
   std::vector<uint64_t> shared_prefix_names;  // Of its SharedPrefixes.

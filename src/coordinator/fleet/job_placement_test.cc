@@ -105,10 +105,10 @@ TEST_F(JobPlacementTest, JobFollowsTheStationOfAnEarlierTurn) {
 TEST_F(JobPlacementTest, IdleSlowTargetGetsAJobOnlyWhenTheFastOneWouldBeSlower) {
   AddTargets(2);
   targets_[0].slowness = 2.1;
-  AddJobs(4, 1, 0);
-  EXPECT_THAT(CountJobsByTarget(), ElementsAre(0, 4));
+  AddJobs(9, 1, 0);  // A pass has 7 rows of overhead, and 2.1 * (7 + 1) is 16.8.
+  EXPECT_THAT(CountJobsByTarget(), ElementsAre(0, 9));
   AddJobs(1, 1, 0);
-  EXPECT_THAT(CountJobsByTarget(), ElementsAre(1, 4));
+  EXPECT_THAT(CountJobsByTarget(), ElementsAre(1, 9));
 }
 
 TEST_F(JobPlacementTest, JobWithoutRoomGetsNoTarget) {

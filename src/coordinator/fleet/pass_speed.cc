@@ -26,9 +26,19 @@ double MeasureSlowness(const PassSample& sample, std::span<const PassSample> sam
 
 }  // namespace
 
-void PassMeter::RecordStatus(const GeneratorStatus& status, TimePoint time) {
-  const bool is_decoding = status.pause_reason.empty() && status.prefilling_jobs.empty();
-  const PassSample sample{status.decode_pass_time, is_decoding ? status.running_job_count : 0};
+void EngineLoad::AddEngine(const GeneratorStatus& status) {
+  if (status.running_job_count == 0) return;
+  job_count += status.running_job_count;
+  for (const JobProgress& job : status.prefilling_jobs) {
+    if (job.has_turn && job.total_token_count > job.computed_token_count)
+      prefill_token_count += job.total_token_count - job.computed_token_count;
+  }
+  is_only_decoding &= status.pause_reason.empty() && status.prefilling_jobs.empty();
+  pass_time = std::max<Duration>(pass_time, status.decode_pass_time);
+}
+
+void PassMeter::RecordLoad(const EngineLoad& load, TimePoint time) {
+  const PassSample sample{load.pass_time, load.is_only_decoding ? load.job_count : 0};
   if (std::exchange(steady_job_count_, sample.job_count) != sample.job_count)
     steady_start_time_ = time;
   if (!sample.IsKnown() || time - steady_start_time_ < kSettlingPassCount * sample.pass_time)

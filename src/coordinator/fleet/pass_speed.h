@@ -9,7 +9,19 @@
 
 namespace codedlm::coordinator {
 
-// The time that an engine has taken for a pass of `job_count` answers. Zeros if it is unknown.
+// The work of one or more engines. Those of a station share its devices, so their sum sets the
+// speed of every answer there.
+struct EngineLoad {
+  void AddEngine(const GeneratorStatus& status);
+
+  uint32_t job_count = 0;
+  // Left for the jobs that have their turn. The others may wait for the same prefix.
+  uint32_t prefill_token_count = 0;
+  bool is_only_decoding = true;  // No engine is paused or has a prompt to compute.
+  Duration pass_time{};          // The longest.
+};
+
+// The time that a station has taken for a pass of `job_count` answers. Zeros if it is unknown.
 struct PassSample {
   bool IsKnown() const { return pass_time > Duration::zero() && job_count > 0; }
 
@@ -17,20 +29,20 @@ struct PassSample {
   uint32_t job_count = 0;
 };
 
-// Remembers the engine's last pass time under a steady load, so that an idle station has one too.
+// Remembers the station's last pass time under a steady load, so that an idle station has one too.
 class PassMeter {
  public:
-  void RecordStatus(const GeneratorStatus& status, TimePoint time);
+  void RecordLoad(const EngineLoad& load, TimePoint time);
   PassSample GetSample(TimePoint time) const;
 
  private:
-  uint32_t steady_job_count_ = 0;  // 0 while the engine computes prompts or is paused.
+  uint32_t steady_job_count_ = 0;  // 0 while the station computes prompts or is paused.
   TimePoint steady_start_time_;
   PassSample sample_;
   TimePoint sample_time_;
 };
 
-// Returns for each sample by which factor, at least 1, its engine is slower than the fastest one.
+// Returns for each sample by which factor, at least 1, its station is slower than the fastest one.
 // A pass with twice the jobs takes between once and twice the time, so only a difference that the
 // loads cannot explain counts. An unknown sample gets the median.
 std::vector<double> ComputeSlowness(std::span<const PassSample> samples);

@@ -31,8 +31,9 @@ TEST(PassSpeedTest, MeterKeepsOnlyASteadyLoadWithoutPromptsAndForgetsIt) {
   PassMeter meter;
   TimePoint time;
   const auto record_for = [&](const GeneratorStatus& status, int tick_count) {
-    for (int tick = 0; tick < tick_count; ++tick)
-      meter.RecordStatus(status, time += milliseconds(100));
+    EngineLoad load;
+    load.AddEngine(status);
+    for (int tick = 0; tick < tick_count; ++tick) meter.RecordLoad(load, time += milliseconds(100));
   };
   record_for({.running_job_count = 8, .decode_pass_time = milliseconds(500)}, 50);
   record_for({.running_job_count = 1, .decode_pass_time = milliseconds(450)}, 5);
