@@ -48,6 +48,7 @@ set(modules
   coding
   protocol
   net net/http net/multicast
+  disk_cache
   store
   cooperative
   station/defaults station station/boards

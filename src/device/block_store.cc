@@ -74,9 +74,9 @@ bool BlockStore::StoreBlock(const Digest& name, SharedBytes share) {
   return true;
 }
 
-const Bytes* BlockStore::FindShare(const Digest& name) const {
+SharedBytes BlockStore::FindShare(const Digest& name) const {
   const auto position = entries_.find(name);
-  return position == entries_.end() ? nullptr : position->second.share.get();
+  return position == entries_.end() ? nullptr : position->second.share;
 }
 
 uint32_t BlockStore::GetHolders(const Digest& name) const {

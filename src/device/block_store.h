@@ -40,8 +40,8 @@ class BlockStore {
   // Stores or replaces a share. Returns false, and changes nothing, if pinned blocks leave no room.
   bool StoreBlock(const Digest& name, SharedBytes share);
 
-  // Returns null if the block is not stored. Valid until the next SetBudget or StoreBlock.
-  const Bytes* FindShare(const Digest& name) const;
+  // Returns null if the block is not stored.
+  SharedBytes FindShare(const Digest& name) const;
   // Returns a mask with one bit for each holder.
   uint32_t GetHolders(const Digest& name) const;
   uint64_t GetUsedBytes() const { return used_bytes_; }

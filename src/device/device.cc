@@ -13,7 +13,7 @@
 namespace codedlm::device {
 
 Device::Device(EventLoop& loop, Transport& transport, DeviceStorage& storage,
-               const ShareService::Options& options, BoardReader read_board)
+               const ShareService::Options& options, BoardReader read_board, disk_cache::Disk disk)
     : loop_(loop),
       transport_(transport),
       storage_(storage),
@@ -25,6 +25,9 @@ Device::Device(EventLoop& loop, Transport& transport, DeviceStorage& storage,
       witness_(loop, transport, storage),
       station_timer_(loop, std::chrono::seconds(1), [this] { FollowMajorityStation(); }) {
   transport_.SetHandler(*this);
+  if (disk.directory == nullptr) return;
+  archive_.emplace(loop, disk,
+                   [this](const Digest& name) { return service_->GetBlocks().FindShare(name); });
 }
 
 void Device::OnConnected(const PeerIdentity& peer) {
@@ -120,7 +123,24 @@ void Device::HandleDataMessage(uint32_t coordinator_id, const proto::Coordinator
     SetBlocksPinned(coordinator_id, message.unpin_blocks().names(), false);
   } else if (message.has_store_block()) {
     StoreBlock(coordinator_id, message.store_block(), std::move(payload));
+  } else if (archive_) {
+    HandleDiskMessage(coordinator_id, message);
   }
+}
+
+void Device::HandleDiskMessage(uint32_t coordinator_id, const proto::CoordinatorMessage& message) {
+  if (message.has_disk_cache_limits()) {
+    archive_->SetLimits(message.disk_cache_limits());
+    SendMissingShares(coordinator_id, "");
+  }
+  archive_->SaveShares(message.save_shares());
+  archive_->LoadShares(
+      message.load_shares(), service_->GetBlockShareSizeBound(),
+      [this, coordinator_id](const Digest& name, SharedBytes share) {
+        if (!connections_[coordinator_id].is_served) return;
+        if (share == nullptr || !AcceptShare(coordinator_id, name, std::move(share)))
+          SendMissingShares(coordinator_id, std::string(ViewText(name)));
+      });
 }
 
 void Device::RetainBlocks(uint32_t coordinator_id, const std::string& names) {
@@ -158,17 +178,22 @@ void Device::StoreBlock(uint32_t coordinator_id, const proto::BlockList& block, 
     if (block.has_more_parts()) return;
     share = MakeSharedBytes(CopyBytes(parts));
   }
-  const std::string& name = block.names();
   if (block.has_share_checksum() && block.share_checksum() != kernels::ComputeChecksum(*share)) {
     spdlog::warn("ignoring a block share from coordinator {}: its checksum does not match",
                  coordinator_id);
     return;
   }
-  const std::optional<Digest> digest = ReadDigest(name);
+  if (const std::optional<Digest> name = ReadDigest(block.names()))
+    AcceptShare(coordinator_id, *name, std::move(share));
+}
+
+bool Device::AcceptShare(uint32_t coordinator_id, const Digest& name, SharedBytes share) {
   service_->GetBlocks().SetSilentHolders(FindSilentCoordinators());
-  if (!digest || !service_->StoreBlock(*digest, std::move(share))) return;
-  coding::ForEachSlot(service_->GetBlocks().GetHolders(*digest) | 1U << coordinator_id,
-                      [&](uint32_t holder) { SendStoredBlocks(holder, name); });
+  if (!service_->StoreBlock(name, std::move(share))) return false;
+  coding::ForEachSlot(
+      service_->GetBlocks().GetHolders(name) | 1U << coordinator_id,
+      [&](uint32_t holder) { SendStoredBlocks(holder, std::string(ViewText(name))); });
+  return true;
 }
 
 uint32_t Device::FindSilentCoordinators() const {
@@ -273,6 +298,12 @@ void Device::SendStatus(uint32_t coordinator_id) {
 void Device::SendStoredBlocks(uint32_t coordinator_id, std::string names) {
   proto::DeviceMessage message;
   message.mutable_stored_blocks()->set_names(std::move(names));
+  transport_.SendFrame(coordinator_id, protocol::MakeFrame(message));
+}
+
+void Device::SendMissingShares(uint32_t coordinator_id, std::string names) {
+  proto::DeviceMessage message;
+  message.mutable_missing_shares()->set_names(std::move(names));
   transport_.SendFrame(coordinator_id, protocol::MakeFrame(message));
 }
 

@@ -13,6 +13,7 @@
 #include "base/transport.h"
 #include "device/device_storage.h"
 #include "device/round_server.h"
+#include "device/share_archive.h"
 #include "device/share_service.h"
 #include "device/witness.h"
 
@@ -32,7 +33,8 @@ class Device final : private TransportHandler {
 
   // `read_board` may be empty.
   Device(EventLoop& loop, Transport& transport, DeviceStorage& storage,
-         const ShareService::Options& options, BoardReader read_board = {});
+         const ShareService::Options& options, BoardReader read_board = {},
+         disk_cache::Disk disk = {});
 
  private:
   struct Connection {
@@ -57,6 +59,9 @@ class Device final : private TransportHandler {
   void ReleaseBlocks(uint32_t coordinator_id, const std::string& names);
   void SetBlocksPinned(uint32_t coordinator_id, const std::string& names, bool is_pinned);
   void StoreBlock(uint32_t coordinator_id, const proto::BlockList& block, SharedBytes share);
+  // Stores a share that has passed its checksum, and reports it. Returns false if it is refused.
+  bool AcceptShare(uint32_t coordinator_id, const Digest& name, SharedBytes share);
+  void HandleDiskMessage(uint32_t coordinator_id, const proto::CoordinatorMessage& message);
   // Returns a mask with one bit for each coordinator that the others no longer count as an owner.
   uint32_t FindSilentCoordinators() const;
 
@@ -70,6 +75,7 @@ class Device final : private TransportHandler {
 
   void SendStatus(uint32_t coordinator_id);
   void SendStoredBlocks(uint32_t coordinator_id, std::string names);
+  void SendMissingShares(uint32_t coordinator_id, std::string names);
   void ReportEviction(const Digest& name, uint32_t holders);
 
   EventLoop& loop_;
@@ -85,6 +91,7 @@ class Device final : private TransportHandler {
   TimePoint service_confirmation_time_;  // When no other spec last had more coordinators.
   RoundServer rounds_;
   Witness witness_;
+  std::optional<ShareArchive> archive_;
   PeriodicTimer station_timer_;
   CallbackGuard guard_;
 };

@@ -60,7 +60,7 @@ SharedBytes ShareService::ComputeCacheShare(const proto::CacheRound& round, Byte
   }
   round_block_shares_.clear();
   for (const Digest& name : *names) {
-    const Bytes* share = blocks_.FindShare(name);
+    const SharedBytes share = blocks_.FindShare(name);
     if (share == nullptr) return nullptr;
     round_block_shares_.emplace_back(*share);
   }

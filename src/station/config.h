@@ -80,6 +80,9 @@ struct CoordinatorConfig {
   uint64_t device_memory_bytes = kDefaultMemoryBytes;
   std::optional<uint64_t> resident_cache_bytes;  // The default follows from memory_bytes.
   uint64_t repair_bytes_per_second = kDefaultRepairBytesPerSecond;
+  // These two apply to each board of the station.
+  uint64_t disk_cache_bytes = 2'000'000'000;
+  uint64_t disk_cache_write_bytes_per_day = 4'000'000'000;
 
   uint32_t min_jobs_per_owner = kDefaultMinJobsPerOwner;
   uint32_t max_jobs_per_owner = kDefaultMaxJobsPerOwner;

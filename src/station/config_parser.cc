@@ -91,6 +91,9 @@ void ReadLimitKeys(TomlReader& reader, CoordinatorConfig& config) {
                      kMaxByteCount);
   config.resident_cache_bytes = reader.FindInteger("resident_cache_bytes", 0, kMaxByteCount);
   reader.ReadInteger("repair_bytes_per_second", config.repair_bytes_per_second, 1, kMaxByteCount);
+  reader.ReadInteger("disk_cache_bytes", config.disk_cache_bytes, 0, kMaxByteCount);
+  reader.ReadInteger("disk_cache_write_bytes_per_day", config.disk_cache_write_bytes_per_day, 0,
+                     kMaxByteCount);
   reader.ReadInteger("min_jobs_per_owner", config.min_jobs_per_owner, 1, 1024);
   reader.ReadInteger("max_jobs_per_owner", config.max_jobs_per_owner, 1, 1024);
   reader.ReadInteger("max_queued_requests", config.max_queued_requests, 1, 100'000);

@@ -36,6 +36,7 @@ BlockPin::BlockPin(BlockCache& cache, CacheBlock& block, Kind kind)
     : cache_(&cache), block_(&block), kind_(kind) {
   if (++GetPinCount() == 1 && kind == Kind::kSession)
     cache.changed_pin_names_.push_back(block.storage_name);
+  block.disk.is_newly_used |= kind == Kind::kSession;
 }
 
 BlockPin::BlockPin(BlockPin&& other) noexcept
@@ -53,6 +54,7 @@ BlockPin::~BlockPin() {
   --GetPinCount();
   if (kind_ != Kind::kSession) return;
   block_->release_order = ++cache_->release_count_;
+  block_->disk.is_newly_used = true;
   if (block_->session_pin_count == 0) cache_->changed_pin_names_.push_back(block_->storage_name);
 }
 
@@ -209,14 +211,15 @@ coding::SlotMask BlockCache::GetMissingSlots(const CacheBlock& block) const {
   if (devices_.GetTick() - block.write_tick <
       ComputeBackoff(block.rewrite_count, kWriteTimeoutTicks, kMaxWriteTimeoutTicks))
     missing &= ~block.written_slots;
+  if (block.session_pin_count > 0) missing &= ~GetLoadableSlots(block);
   return missing == 0 ? 0 : missing & devices_.GetSynchronizedSlots(block.retain_tick);
 }
 
 bool BlockCache::IsLost(const CacheBlock& block) const {
   if (block.is_retired || IsRevoked(block.provenance)) return true;
   if (block.values != nullptr || IsStored(block)) return false;
-  const coding::SlotMask lacking_slots =
-      devices_.GetSynchronizedSlots(block.retain_tick) & ~block.stored_slots;
+  const coding::SlotMask lacking_slots = devices_.GetSynchronizedSlots(block.retain_tick) &
+                                         ~block.stored_slots & ~GetLoadableSlots(block);
   return !devices_.HasQuorum(~lacking_slots) && devices_.IsSettled();
 }
 
@@ -347,6 +350,7 @@ std::map<Digest, CacheBlock>::node_type BlockCache::RemoveBlock(CacheBlock& bloc
 
 void BlockCache::RetireBlock(CacheBlock& block) {
   block.is_retired = true;
+  if (on_retired_) on_retired_(block.name);
   retired_blocks_.push_back(RemoveBlock(block));
 }
 

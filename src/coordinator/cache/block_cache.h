@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <list>
 #include <map>
 #include <memory>
@@ -20,6 +21,15 @@
 #include "model/kv_block.h"
 
 namespace codedlm::coordinator {
+
+// What BlockArchive and DeviceDisks know about a block.
+struct BlockDiskState {
+  bool is_newly_used = false;  // A session has pinned or released it since their last tick.
+  bool is_saved = false;       // This coordinator has its metadata file.
+  uint64_t save_end_tick = 0;
+  coding::SlotMask saved_slots = 0;     // Devices that were asked to save their share.
+  coding::SlotMask answered_slots = 0;  // Devices that have answered a request to load it.
+};
 
 // A full block. Its content is a function of its name.
 struct CacheBlock {
@@ -57,6 +67,7 @@ struct CacheBlock {
   // Higher for a block that a session released later. It is 0 for a copy of a block that a peer
   // used last: the peer keeps that on the devices, so the copy is evicted first.
   uint64_t release_order = 0;
+  BlockDiskState disk;
 };
 
 class BlockCache;
@@ -95,6 +106,7 @@ class BlockCache final : private DeviceObserver {
              uint32_t coordinator_id, SelfCheckOptions self_check);
 
   CacheBlock* FindBlock(const Digest& name);
+  CacheBlock* FindByStorageName(const Digest& storage_name);
   // Returns the known block, or adds a non-resident one. `metadata` has its sketch, and has passed
   // its check.
   CacheBlock& AddBlock(const Digest& name, uint32_t index, SharedBytes metadata,
@@ -134,8 +146,19 @@ class BlockCache final : private DeviceObserver {
   // now, once the gate has released them. Returns the slots that get one.
   coding::SlotMask WriteShares(CacheBlock& block, std::vector<Bytes> shares,
                                coding::SlotMask slots);
-  // Returns the ready devices that are known to lack the block, with no write in progress.
+  // Returns the ready devices that are known to lack the block, with no write or load in progress.
   coding::SlotMask GetMissingSlots(const CacheBlock& block) const;
+  // Returns the devices that lack the block in memory, and may still load it from their disks.
+  coding::SlotMask GetLoadableSlots(const CacheBlock& block) const {
+    return disk_slots_ & devices_.GetUsableSlots() &
+           ~(block.stored_slots | block.written_slots | block.failed_slots |
+             block.disk.answered_slots);
+  }
+  void SetDiskSlots(coding::SlotMask slots) { disk_slots_ = slots; }
+  // `handler` gets the name of each block that is retired.
+  void SetRetirementHandler(std::function<void(const Digest&)> handler) {
+    on_retired_ = std::move(handler);
+  }
   // Returns whether a quorum of usable devices stores the block.
   bool IsStored(const CacheBlock& block) const { return devices_.HasQuorum(block.stored_slots); }
   // Returns whether the block can only be recomputed, and waiting for devices is pointless.
@@ -170,6 +193,8 @@ class BlockCache final : private DeviceObserver {
   }
   DamageCounter& GetDamageCounter() const { return damage_; }
   const std::map<Digest, CacheBlock>& GetBlocks() const { return blocks_; }
+  // The caller must neither add nor remove an entry.
+  std::map<Digest, CacheBlock>& GetBlocks() { return blocks_; }
 
  private:
   friend class BlockPin;
@@ -183,7 +208,6 @@ class BlockCache final : private DeviceObserver {
   void SendPinChanges();
   void SendPinState(coding::SlotMask slots, std::span<const CacheBlock* const> blocks,
                     bool is_pinned);
-  CacheBlock* FindByStorageName(const Digest& storage_name);
 
   static bool IsEvictedEarlier(const CacheBlock* left, const CacheBlock* right);
   uint64_t GetResidentBudget() const;
@@ -219,6 +243,8 @@ class BlockCache final : private DeviceObserver {
   // Storage names of the blocks that were added, or got their first or lost their last session pin,
   // since SendPinChanges.
   std::vector<Digest> changed_pin_names_;
+  coding::SlotMask disk_slots_ = 0;
+  std::function<void(const Digest&)> on_retired_;
   uint32_t block_limit_;
   uint32_t open_block_count_ = 0;
   uint64_t release_count_ = 0;

@@ -98,6 +98,12 @@ std::optional<coding::SlotMask> CachedSequence::FindCommonSlots() const {
   return slots;
 }
 
+bool CachedSequence::IsLoading() const {
+  return std::ranges::any_of(blocks_, [&](const BlockPin& block) {
+    return block->values == nullptr && cache_.GetLoadableSlots(*block) != 0;
+  });
+}
+
 void CachedSequence::RecordFailedSlots(coding::SlotMask slots) const {
   for (const BlockPin& block : blocks_) {
     if (block->values == nullptr) block->RecordFailedSlots(slots);

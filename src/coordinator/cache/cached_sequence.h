@@ -71,6 +71,8 @@ class CachedSequence {
 
   // Returns the devices that store all non-resident blocks, or nullopt if all are resident.
   std::optional<coding::SlotMask> FindCommonSlots() const;
+  // Returns whether a device may still load a non-resident block from its disk.
+  bool IsLoading() const;
   // Records the devices that failed a round over some non-resident blocks as lacking all of them.
   // Otherwise each further fetch round would wait for the same devices.
   void RecordFailedSlots(coding::SlotMask slots) const;

@@ -175,15 +175,19 @@ void DescribeBlock(const CacheBlock& block, proto::BlockMetadata& description) {
   WriteProvenance(block.provenance, description);
 }
 
+bool IsValidBlock(const BlockCache& cache, const Digest& name, uint32_t index,
+                  const Provenance& provenance, ByteView metadata) {
+  const BlockMetadataLayout& layout = cache.GetMetadataLayout(index);
+  return !cache.IsRevoked(provenance) && layout.HasSketch(metadata) &&
+         layout.IsMetadataIntact(name, index, metadata);
+}
+
 CacheBlock* AddRemoteBlock(BlockCache& cache, const proto::BlockMetadata& description,
                            const SharedBytes& metadata) {
   const std::optional<Digest> name = ReadDigest(description.name());
   Provenance provenance = ReadProvenance(description);
-  const BlockMetadataLayout& layout = cache.GetMetadataLayout(description.index());
-  if (!name || cache.IsRevoked(provenance) || !layout.HasSketch(*metadata) ||
-      !layout.IsMetadataIntact(*name, description.index(), *metadata)) {
+  if (!name || !IsValidBlock(cache, *name, description.index(), provenance, *metadata))
     return nullptr;
-  }
   return &cache.AddBlock(*name, description.index(), metadata, std::move(provenance));
 }
 

@@ -90,8 +90,10 @@ class CoordinatorLinks final : private TransportHandler {
 };
 
 void DescribeBlock(const CacheBlock& block, proto::BlockMetadata& description);
-// Adds a block that a peer sent. Returns null if its metadata is damaged, has another format or is
-// revoked.
+// Returns false if `metadata` is damaged or has another format, or `provenance` is revoked.
+bool IsValidBlock(const BlockCache& cache, const Digest& name, uint32_t index,
+                  const Provenance& provenance, ByteView metadata);
+// Adds a block that a peer sent. Returns null unless IsValidBlock.
 CacheBlock* AddRemoteBlock(BlockCache& cache, const proto::BlockMetadata& description,
                            const SharedBytes& metadata);
 

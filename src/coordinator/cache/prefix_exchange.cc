@@ -15,8 +15,9 @@ constexpr uint64_t kPendingTimeoutTicks = ConvertToTicks(std::chrono::seconds(30
 
 }  // namespace
 
-PrefixExchange::PrefixExchange(BlockCache& cache, CoordinatorLinks& peers, IntentSource get_intent)
-    : cache_(cache), peers_(peers), get_intent_(std::move(get_intent)) {
+PrefixExchange::PrefixExchange(BlockCache& cache, CoordinatorLinks& peers, BlockArchive* archive,
+                               IntentSource get_intent)
+    : cache_(cache), peers_(peers), archive_(archive), get_intent_(std::move(get_intent)) {
   peers_.AddObserver(*this);
 }
 
@@ -32,6 +33,8 @@ void PrefixExchange::HandleTick(bool is_owner_prefilling) {
     if (is_owner_prefilling) lookup.progress_tick = tick;
     if (tick - lookup.progress_tick >= kPendingTimeoutTicks) {
       lookup.on_done();
+    } else if (lookup.is_disk_pending) {
+      ContinueLookup(lookup);
     } else if (!peers_.IsResponsive(lookup.peer) ||
                tick - lookup.query_tick >= kReplyTimeoutTicks) {
       SkipPeer(lookup);
@@ -42,6 +45,13 @@ void PrefixExchange::HandleTick(bool is_owner_prefilling) {
       lookups_.emplace(query_id, std::move(lookup));
     }
   }
+}
+
+bool PrefixExchange::DetectNewDisk() {
+  const uint32_t count = archive_ ? archive_->CountOpenCoordinators() : 0;
+  if (std::exchange(open_disk_count_, count) == count) return false;
+  for (auto& [query_id, lookup] : lookups_) lookup.miss_count = 0;
+  return true;
 }
 
 void PrefixExchange::OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
@@ -61,16 +71,15 @@ void PrefixExchange::AnswerQuery(uint32_t peer, const proto::PrefixQuery& query)
   }
   for (const Digest& name : names) {
     CacheBlock* block = cache_.FindBlock(name);
-    if (block == nullptr || !cache_.VerifyMetadata(*block)) {
-      is_pending = ClaimBlock(peer, name, index);
+    const bool is_known = block != nullptr && cache_.VerifyMetadata(*block);
+    if (!is_known || !(cache_.IsStored(*block) || IsWritePending(*block))) {
+      const std::span rest = std::span(names).subspan(index - query.first_index());
+      is_pending = (archive_ && archive_->RestoreBlocks(peer, rest, index)) ||
+                   (!is_known && ClaimBlock(peer, name, index));
       break;
     }
     if (!cache_.IsStored(*block) || !peers_.CanSend(peer) || !cache_.RequireSketch(*block)) {
-      // A write to a device that was excluded meanwhile is never acknowledged.
-      const bool is_write_pending =
-          block->written_slots != 0 &&
-          peers_.GetTick() < block->write_tick + ShareWriter::kMaxDelayTicks + kReplyTimeoutTicks;
-      is_pending = cache_.IsStored(*block) || is_write_pending;
+      is_pending = true;
       break;
     }
     proto::CacheExchangeMessage message;
@@ -83,6 +92,12 @@ void PrefixExchange::AnswerQuery(uint32_t peer, const proto::PrefixQuery& query)
   message.mutable_prefix_reply()->set_query_id(query.query_id());
   message.mutable_prefix_reply()->set_is_pending(is_pending);
   peers_.SendMessage(peer, message);
+}
+
+// A write to a device that was excluded meanwhile is never acknowledged.
+bool PrefixExchange::IsWritePending(const CacheBlock& block) const {
+  return block.written_slots != 0 &&
+         peers_.GetTick() < block.write_tick + ShareWriter::kMaxDelayTicks + kReplyTimeoutTicks;
 }
 
 bool PrefixExchange::ClaimBlock(uint32_t peer, const Digest& name, uint32_t index) {
@@ -104,20 +119,24 @@ void PrefixExchange::HandleReply(const proto::PrefixReply& reply) {
   Lookup& lookup = entry.mapped();
   const std::shared_ptr<CachedSequence> sequence = lookup.sequence.lock();
   if (sequence == nullptr) return;
-  const uint32_t computed_count = sequence->GetComputedCount();
-  sequence->AttachCachedBlocks();
-  if (sequence->GetComputedCount() > computed_count) {
-    lookup.progress_tick = peers_.GetTick();
-    lookup.miss_count = 0;
-  } else if (reply.is_pending()) {
+  if (AttachBlocks(*sequence, lookup)) return ContinueLookup(lookup);
+  if (reply.is_pending()) {
     lookup.miss_count = 0;
     lookup.is_peer_pending = true;
     lookups_.insert(std::move(entry));
     return;
-  } else {
-    SkipPeer(lookup);
   }
+  SkipPeer(lookup);
   ContinueLookup(lookup);
+}
+
+bool PrefixExchange::AttachBlocks(CachedSequence& sequence, Lookup& lookup) const {
+  const uint32_t computed_count = sequence.GetComputedCount();
+  sequence.AttachCachedBlocks();
+  if (sequence.GetComputedCount() <= computed_count) return false;
+  lookup.progress_tick = peers_.GetTick();
+  lookup.miss_count = 0;
+  return true;
 }
 
 void PrefixExchange::SkipPeer(Lookup& lookup) const {
@@ -128,8 +147,14 @@ void PrefixExchange::SkipPeer(Lookup& lookup) const {
 bool PrefixExchange::SendQuery(Lookup lookup) {
   const std::shared_ptr<CachedSequence> sequence = lookup.sequence.lock();
   if (sequence == nullptr) return false;
-  sequence->AttachCachedBlocks();
+  AttachBlocks(*sequence, lookup);
   const std::span<const Digest> names = sequence->GetReusableNames();
+  lookup.is_disk_pending =
+      archive_ && archive_->RestoreBlocks(peers_.GetOwnId(), names, sequence->GetBlocks().size());
+  if (lookup.is_disk_pending) {
+    lookups_[++last_query_id_] = std::move(lookup);
+    return true;
+  }
   const uint32_t count = peers_.GetCoordinatorCount();
   while (lookup.miss_count < count && !peers_.IsResponsive(lookup.peer)) SkipPeer(lookup);
   if (names.empty() || lookup.miss_count >= count) return false;

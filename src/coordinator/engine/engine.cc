@@ -47,16 +47,16 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices,
       cache_(devices_, tasks, options_.model, options_.secret, options_.memory_plan,
              options_.shared_prefixes, *options_.damage, options_.coordinator_id,
              options_.self_check),
+      archive_(options_.archive.disk.directory == nullptr
+                   ? nullptr
+                   : std::make_unique<BlockArchive>(loop, cache_, devices_, peers_,
+                                                    options_.archive, options_.memory_plan,
+                                                    options_.secret, options_.self_check.failures)),
       runner_(loop, tasks, devices_, accuser_, options_.model.GetDigest(), options_.tuning.rounds),
-      sessions_(loop, cache_, devices_, peers_, options_.memory_plan, [this] { RequestPass(); }),
+      sessions_(loop, cache_, devices_, peers_, archive_.get(), options_.memory_plan,
+                [this] { RequestPass(); }),
       repairer_(cache_, devices_, runner_, options_.tuning.repair_bytes_per_second,
-                [this] {
-                  std::vector<const CachedSequence*> sequences;
-                  for (const auto& session : sessions_.GetAdmittedSessions()) {
-                    sequences.push_back(session->sequence.get());
-                  }
-                  return sequences;
-                }),
+                [this] { return sessions_.ListSequences(); }),
       key_monitor_(loop, options_.weight_keys, options_.load_weight_keys, options_.damage),
       weight_rounds_(options_.model, options_.code, options_.weight_keys, options_.tuning.rounds,
                      tasks.GetThreadCount()),
@@ -124,6 +124,7 @@ void Engine::HandleTick() {
   proto::CoordinatorLoad load = sessions_.GetLoad();
   slice_server_.DescribeOffer(load);
   load.set_is_demoted(is_demoted_);
+  load.set_is_opening_disk_cache(archive_ && !archive_->IsOpen());
   peers_.HandleTick(load);
   if (const AnswerPipeline* answers = FindAnswerPass(&AnswerPipeline::is_merged))
     merger_.ReportProgress(answers->pipeline.GetProgress());
@@ -135,6 +136,7 @@ void Engine::HandleTick() {
     cache_.GetShareWriter().SendAllShares();
   }
   cache_.GetShareWriter().SendOverdueShares();
+  if (archive_) archive_->HandleTick(sessions_.ListSequences());
   cache_.EvictBlocks();
   repairer_.HandleTick();
   if (devices_.HasQuorum(devices_.GetReadySlots())) warmer_.HandleTick();
@@ -146,7 +148,7 @@ void Engine::HandleTick() {
   const auto& sessions = sessions_.GetAdmittedSessions();
   if (sessions.empty() || HasRunningPass() ||
       std::ranges::any_of(sessions, [](const auto& session) {
-        return session->lookup == Session::Lookup::kActive;
+        return session->lookup == Session::Lookup::kActive || session->sequence->IsLoading();
       })) {
     progress_tick_ = devices_.GetTick();
   }

@@ -54,6 +54,7 @@ struct EngineOptions {
   EngineTuning tuning;
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
   SelfCheckOptions self_check;
+  BlockArchiveOptions archive;
 };
 
 // The Generator of one coordinator: computes its sessions' tokens on the devices. It does no I/O of
@@ -133,6 +134,7 @@ class Engine final : public Generator, private DeviceObserver {
   Accuser accuser_;
   ProbationTester tester_{devices_, options_.model.GetConfig(), options_.weight_keys};
   BlockCache cache_;
+  std::unique_ptr<BlockArchive> archive_;  // Null without a disk.
   RoundRunner runner_;
   SessionTable sessions_;
   BlockRepairer repairer_;

@@ -17,6 +17,7 @@
 #include "model/presets.h"
 #include "model/reference_generator.h"
 #include "testing/fakes/memory_device_storage.h"
+#include "testing/fakes/simulated_disk.h"
 #include "testing/fakes/simulated_network.h"
 #include "testing/fakes/simulated_task_runner.h"
 #include "testing/faulty_device/fault_injector.h"
@@ -50,7 +51,8 @@ class EngineFixture : public ::testing::Test {
           filter(*devices),
           peers(owner.network_.CreateTransport(loop, {"peers", "peers", {id, 0}})),
           tasks(owner.scheduler_, loop, owner.worker_pool_, {{}, std::chrono::microseconds(100)}),
-          engine(owner.MakeOptions(id), loop, filter, *peers, tasks) {
+          disk(owner.scheduler_, loop, owner.FindCacheDirectory(id)),
+          engine(owner.MakeOptions(id, disk.GetDisk()), loop, filter, *peers, tasks) {
       engine.SetListener(*this);
       engine.SetSlotRecords(owner.records_);
     }
@@ -80,6 +82,7 @@ class EngineFixture : public ::testing::Test {
     FilteredTransport filter;
     std::unique_ptr<Transport> peers;
     testing::SimulatedTaskRunner tasks;
+    testing::SimulatedDisk disk;
     Engine engine;
     GeneratorStatus status;
   };
@@ -89,12 +92,14 @@ class EngineFixture : public ::testing::Test {
         : loop(owner.scheduler_, kEngineCount + identity.index),
           transport(owner.network_.CreateTransport(loop, {"devices", "device-port", identity})),
           faults(loop, *transport, identity.index),
+          disk(owner.scheduler_, loop, owner.FindCacheDirectory(kEngineCount + identity.index)),
           device(loop, faults.GetTransport(), owner.disks_[identity.index],
-                 {identity.index, kEngineCount, owner.device_memory_bytes_}) {}
+                 {identity.index, kEngineCount, owner.device_memory_bytes_}, {}, disk.GetDisk()) {}
 
     testing::SimulatedLoop loop;
     std::unique_ptr<Transport> transport;
     testing::FaultInjector faults;
+    testing::SimulatedDisk disk;
     device::Device device;
   };
 
@@ -199,7 +204,11 @@ class EngineFixture : public ::testing::Test {
     return seed == nullptr ? 1 : std::stoull(seed);
   }
 
-  EngineOptions MakeOptions(uint32_t id) {
+  testing::MemoryCacheDirectory* FindCacheDirectory(testing::NodeId node) {
+    return cache_directories_.contains(node) ? &cache_directories_[node] : nullptr;
+  }
+
+  EngineOptions MakeOptions(uint32_t id, disk_cache::Disk disk) {
     const coding::StationSecret secret = secret_;
     MemoryPlan plan =
         *MakeMemoryPlan(model_.GetConfig(), code_, {kEngineCount, kMemoryBytes, kMemoryBytes, {}});
@@ -227,7 +236,8 @@ class EngineFixture : public ::testing::Test {
               return std::string("evidence");
             },
             .tuning = tuning_,
-            .self_check = self_checks_[id]};
+            .self_check = self_checks_[id],
+            .archive = {disk, disk_limits_}};
   }
 
   void PublishRecords() {
@@ -243,6 +253,7 @@ class EngineFixture : public ::testing::Test {
   uint32_t block_capacity_ = 3000;
   uint64_t device_memory_bytes_ = kMemoryBytes;  // For shards and block shares.
   bool is_disk_full_ = false;
+  disk_cache::Limits disk_limits_{1'000'000'000, 1'000'000'000, std::chrono::hours(1)};
   std::map<uint32_t, SelfCheckOptions> self_checks_;  // By engine.
   std::vector<TokenId> system_prompt_;
   coding::StationSecret secret_ = ComputeDigest(ViewBytes("secret"));
@@ -258,6 +269,8 @@ class EngineFixture : public ::testing::Test {
   std::vector<SlotRecord> records_{kDeviceCount};
   std::map<uint32_t, coding::WeightKeys> weight_keys_;  // By engine.
   std::map<uint32_t, testing::MemoryDeviceStorage> disks_;
+  // Of the nodes that have a disk cache. The devices follow the engines.
+  std::map<testing::NodeId, testing::MemoryCacheDirectory> cache_directories_;
   std::map<uint32_t, std::unique_ptr<EngineNode>> engines_;
   std::map<uint32_t, std::unique_ptr<DeviceNode>> devices_;
   std::map<std::string, InferenceJob> jobs_;

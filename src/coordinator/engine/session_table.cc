@@ -16,7 +16,7 @@ constexpr uint32_t kAwaitedTicks = ConvertToTicks(std::chrono::milliseconds(500)
 }  // namespace
 
 SessionTable::SessionTable(EventLoop& loop, BlockCache& cache, const DevicePool& devices,
-                           CoordinatorLinks& peers, const MemoryPlan& plan,
+                           CoordinatorLinks& peers, BlockArchive* archive, const MemoryPlan& plan,
                            std::function<void()> on_runnable)
     : loop_(loop),
       cache_(cache),
@@ -24,7 +24,7 @@ SessionTable::SessionTable(EventLoop& loop, BlockCache& cache, const DevicePool&
       peers_(peers),
       plan_(plan),
       on_runnable_(std::move(on_runnable)),
-      prefixes_(cache, peers,
+      prefixes_(cache, peers, archive,
                 [this](const Digest& name, uint32_t index) {
                   return AwaitBlockForCoordinator(name, index);
                 }),
@@ -95,6 +95,7 @@ void SessionTable::HandleTick(uint32_t other_open_block_count) {
   prefixes_.HandleTick(std::ranges::any_of(admitted_, [](const auto& session) {
     return session->is_in_pass && !session->IsDecoding();
   }));
+  if (prefixes_.DetectNewDisk()) RepeatLookups();
   standby_store_.HandleTick();
   // Through one switch, a takeover's cache rounds cost less than copying every block.
   if (devices_.GetExcessRoundTrip() > Duration::zero() && CountSlowTakeovers() == 0)
@@ -109,13 +110,30 @@ void SessionTable::HandleTick(uint32_t other_open_block_count) {
     }
     session->sequence->RefreshContext(session->is_in_pass);
     session->unreadable_tick_count =
-        IsReadable(*session->sequence) ? 0 : session->unreadable_tick_count + 1;
+        IsReadable(*session->sequence) || session->sequence->IsLoading()
+            ? 0
+            : session->unreadable_tick_count + 1;
     if (session->awaited_tick_count > 0) --session->awaited_tick_count;
   }
   RankSequences(std::move(sequences));
   UpdateStandbys();
   cache_.SetLimits(GetBlockLimit(), admitted_.size() + standby_store_.GetSessionCount() +
                                         tails_.GetTails().size() + other_open_block_count);
+}
+
+void SessionTable::RepeatLookups() {
+  for (const auto& session : admitted_) {
+    if (session->lookup == Session::Lookup::kDone &&
+        session->sequence->GetPendingCount() > RecomputationOrder::kMaxTakeoverRowCount) {
+      session->lookup = Session::Lookup::kNotStarted;
+    }
+  }
+}
+
+std::vector<const CachedSequence*> SessionTable::ListSequences() const {
+  std::vector<const CachedSequence*> sequences;
+  for (const auto& session : admitted_) sequences.push_back(session->sequence.get());
+  return sequences;
 }
 
 bool SessionTable::TouchCachedPrompt(const InferenceJob& job) {

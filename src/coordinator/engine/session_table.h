@@ -25,7 +25,8 @@ class SessionTable {
 
   // `on_runnable` is called when a session has finished waiting for a peer.
   SessionTable(EventLoop& loop, BlockCache& cache, const DevicePool& devices,
-               CoordinatorLinks& peers, const MemoryPlan& plan, std::function<void()> on_runnable);
+               CoordinatorLinks& peers, BlockArchive* archive, const MemoryPlan& plan,
+               std::function<void()> on_runnable);
 
   void AddJob(InferenceJob job, const text::TextCodec& codec);
   // A pass that includes the session keeps it alive, marked as stopped.
@@ -48,6 +49,7 @@ class SessionTable {
   // Describes the admitted sessions, none of them as runnable.
   std::vector<SessionSnapshot> MakeSnapshots() const;
   const SessionList& GetAdmittedSessions() const { return admitted_; }
+  std::vector<const CachedSequence*> ListSequences() const;
   const StandbyStore& GetStandbyStore() const { return standby_store_; }
   const TailStore& GetTailStore() const { return tails_; }
   size_t GetWaitingCount() const { return waiting_.size(); }
@@ -70,6 +72,7 @@ class SessionTable {
   std::shared_ptr<Session> FindSession(const std::string& request_id) const;
   // Returns this owner's part of a station's `capacity`, of which the peers use `peer_usage`.
   uint32_t GetOwnLimit(uint32_t capacity, uint32_t peer_usage) const;
+  void RepeatLookups();
   void AdmitWaitingSessions();
   void AdmitSession(std::shared_ptr<Session> session);
   bool IsReadable(const CachedSequence& sequence) const;

@@ -1,2 +1,2 @@
 codedlm_add_module(models
-  DEPENDS codedlm_log codedlm_model codedlm_remediation codedlm_state codedlm_text)
+  DEPENDS codedlm_disk_cache codedlm_log codedlm_model codedlm_remediation codedlm_state codedlm_text)

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "disk_cache/cache_directory.h"
 #include "model/model_file.h"
 #include "model/model_sections.h"
 
@@ -27,7 +28,11 @@ Status CheckCopySpace(const fs::path& directory, uint64_t offset, uint64_t total
   // An eighth covers the copy of the embeddings and the weight keys.
   const uint64_t required_bytes = total_bytes - offset + total_bytes / 8 + kStoreReserveBytes;
   std::error_code error;
-  const uint64_t free_bytes = fs::space(directory, error).available;
+  uint64_t free_bytes = fs::space(directory, error).available;
+  // The disk cache deletes its files as the disk fills.
+  for (const auto& [name, size] :
+       disk_cache::LocalCacheDirectory(directory.parent_path()).ListFiles())
+    free_bytes += size;
   if (free_bytes >= required_bytes) return {};
   return MakeError(StatusCode::kResourceExhausted, "{} has {} MB free, and the model needs {} MB",
                    directory.string(), free_bytes / 1'000'000, required_bytes / 1'000'000);

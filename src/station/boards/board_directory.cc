@@ -40,9 +40,9 @@ fs::path ReadConfiguredDirectory(const fs::path& config_file, std::string_view k
 // Removes only what a node of `role` writes, because the operator may name any directory.
 Status EraseNodeData(const fs::path& data_directory, net::NodeRole role) {
   static const std::vector<std::string> kCoordinatorDataPaths = {
-      "store",          "weight-keys",    "weight-keys.tmp", "evidence",      "embeddings",
-      "models/current", "models/partial", "models/text",     "models/weights"};
-  static const std::vector<std::string> kDeviceDataPaths = {"shards", "witness"};
+      "store",          "weight-keys",    "weight-keys.tmp", "evidence",       "embeddings",
+      "models/current", "models/partial", "models/text",     "models/weights", "disk-cache"};
+  static const std::vector<std::string> kDeviceDataPaths = {"shards", "witness", "disk-cache"};
   std::error_code error;
   if (!fs::is_directory(data_directory, error)) return {};
   for (const std::string& path :

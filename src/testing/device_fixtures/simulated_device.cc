@@ -10,13 +10,20 @@ SimulatedDevice::Process::Process(SimulatedDevice& board)
                                                  .generation = board.generation_,
                                                  .key_fingerprint = board.key_fingerprint_}})),
       injector(board.loop_, *transport, board.options_.slot),
-      device(board.loop_, injector.GetTransport(), board.storage_, board.options_) {
+      disk(board.scheduler_, board.loop_, board.cache_directory_),
+      device(board.loop_, injector.GetTransport(), board.storage_, board.options_, {},
+             disk.GetDisk()) {
   injector.SetConfig(board.faults_);
 }
 
 SimulatedDevice::SimulatedDevice(Scheduler& scheduler, SimulatedNetwork& network, NodeId node,
-                                 const device::ShareService::Options& options)
-    : network_(network), options_(options), loop_(scheduler, node) {
+                                 const device::ShareService::Options& options,
+                                 MemoryCacheDirectory* cache_directory)
+    : scheduler_(scheduler),
+      network_(network),
+      cache_directory_(cache_directory),
+      options_(options),
+      loop_(scheduler, node) {
   StartProcess();
 }
 

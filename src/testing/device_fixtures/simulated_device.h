@@ -5,6 +5,7 @@
 
 #include "device/device.h"
 #include "testing/fakes/memory_device_storage.h"
+#include "testing/fakes/simulated_disk.h"
 #include "testing/fakes/simulated_network.h"
 #include "testing/faulty_device/fault_injector.h"
 
@@ -19,7 +20,8 @@ inline constexpr const char* kDevicePortGroup = "device-port";
 class SimulatedDevice {
  public:
   SimulatedDevice(Scheduler& scheduler, SimulatedNetwork& network, NodeId node,
-                  const device::ShareService::Options& options);
+                  const device::ShareService::Options& options,
+                  MemoryCacheDirectory* cache_directory = nullptr);
 
   // Kills the process first if it is running.
   void StartProcess();
@@ -42,10 +44,13 @@ class SimulatedDevice {
 
     std::unique_ptr<Transport> transport;
     FaultInjector injector;
+    SimulatedDisk disk;
     device::Device device;
   };
 
+  Scheduler& scheduler_;
   SimulatedNetwork& network_;
+  MemoryCacheDirectory* const cache_directory_;
   const device::ShareService::Options options_;
   SimulatedLoop loop_;
   MemoryDeviceStorage storage_;

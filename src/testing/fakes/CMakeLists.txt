@@ -1,1 +1,1 @@
-codedlm_add_module(fakes DEPENDS codedlm_device codedlm_store)
+codedlm_add_module(fakes DEPENDS codedlm_device codedlm_disk_cache codedlm_store)

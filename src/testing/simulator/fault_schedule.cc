@@ -281,4 +281,44 @@ void AddCodeDamage(const std::vector<PlannedRequest>& requests, ScenarioRandom& 
   }
 }
 
+void AddDiskCacheFaults(bool has_power_cuts, ScenarioRandom& random, Scenario& scenario) {
+  const NodeMask device_nodes = NodeMask{scenario.code.GetAllSlots()} << GetDeviceNode(0);
+  const NodeMask all_nodes = kCoordinatorNodes | device_nodes;
+  const auto draw_nodes = [&] {
+    return random.DrawSubset(all_nodes, random.DrawChoice<uint32_t>({1, 2, 4}));
+  };
+  const auto draw_time = [&] {
+    return scenario.requests[random.DrawBelow(scenario.requests.size())].submit_time +
+           random.DrawLogUniform(300ms, 3s);
+  };
+  for (uint32_t count = has_power_cuts ? random.DrawInteger(1, 2) : 0; count > 0; --count) {
+    const Fault power_cut{.start_time = draw_time(),
+                          .duration = random.DrawLogUniform(10ms, 2s),
+                          .kind = FaultKind::kPowerLoss,
+                          .targets = random.DrawChoice({all_nodes, all_nodes, device_nodes})};
+    // Some boards start later, and files that were being written are incomplete.
+    Fault late_start = power_cut;
+    late_start.targets &= draw_nodes();
+    *late_start.duration += random.DrawTime(2s);
+    scenario.faults.insert(
+        scenario.faults.end(),
+        {power_cut,
+         late_start,
+         {.start_time = power_cut.start_time,
+          .duration = Duration(),
+          .kind = FaultKind::kDamageCacheFiles,
+          .targets = random.DrawChoice({NodeMask{0}, draw_nodes(), all_nodes})}});
+  }
+  for (uint32_t count = random.DrawInteger(0, 3); count > 0; --count) {
+    scenario.faults.push_back(
+        {.start_time = random.DrawChoice({Duration(), draw_time()}),
+         .duration = random.DrawLogUniform(500ms, 20s),
+         .kind = static_cast<FaultKind>(
+             random.DrawInteger(static_cast<uint32_t>(FaultKind::kDamageCacheFiles),
+                                static_cast<uint32_t>(FaultKind::kSlowCache))),
+         .targets = random.DrawChoice({draw_nodes(), draw_nodes(), all_nodes}),
+         .port_delay = random.DrawLogUniform(20ms, 60s)});
+  }
+}
+
 }  // namespace codedlm::testing

@@ -21,4 +21,6 @@ void AddBitFlips(const std::vector<PlannedRequest>& requests, ScenarioRandom& ra
 void AddCodeDamage(const std::vector<PlannedRequest>& requests, ScenarioRandom& random,
                    std::vector<Fault>& faults);
 
+void AddDiskCacheFaults(bool has_power_cuts, ScenarioRandom& random, Scenario& scenario);
+
 }  // namespace codedlm::testing

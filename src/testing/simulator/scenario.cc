@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 constexpr std::array<std::string_view, kProfileCount + 2> kProfileNames = {
     "device faults",    "within budget", "beyond budget",    "collusion",
     "repair collusion", "long outage",   "sick coordinator", "attrition"};
-constexpr std::array<std::string_view, 18> kFaultNames = {"pause",
+constexpr std::array<std::string_view, 23> kFaultNames = {"pause",
                                                           "kill",
                                                           "power loss",
                                                           "partition",
@@ -33,7 +33,12 @@ constexpr std::array<std::string_view, 18> kFaultNames = {"pause",
                                                           "flip a bit of",
                                                           "damage the code of",
                                                           "pause the store member of",
-                                                          "slow the port of"};
+                                                          "slow the port of",
+                                                          "damage the cache files of",
+                                                          "restore old cache files of",
+                                                          "write-protect the cache of",
+                                                          "fill the cache disk of",
+                                                          "slow the cache disk of"};
 constexpr std::array<std::string_view, 5> kClientNames = {
     "normal", "disconnect and resume", "cancel", "duplicate submit", "crash on acknowledgement"};
 
@@ -154,6 +159,24 @@ void AddAttrition(ScenarioRandom& random, Scenario& scenario) {
                     std::back_inserter(scenario.faults));
 }
 
+Scenario GenerateDiskCacheScenario(uint64_t seed) {
+  ScenarioRandom random(seed);
+  const uint64_t first_seed = random.DrawChoice<uint64_t>(
+      {0, 0, 0, kFirstSickCoordinatorSeed, kFirstCodeDamageSeed, kFirstAttritionSeed});
+  Scenario scenario = GenerateScenario(first_seed + random.DrawBelow(1'000'000'000));
+  scenario.disk_cache_limits = {random.DrawChoice<uint64_t>({300'000, 1U << 30, 1U << 30}),
+                                random.DrawChoice<uint64_t>({1'000'000, 1U << 30, 1U << 30}),
+                                random.DrawChoice<std::chrono::seconds>({2s, 1h, 1h})};
+  // The other profiles promise what only a faulty disk cache must not break.
+  const bool has_power_cuts =
+      !IsWithinBudget(scenario.profile) ||
+      (scenario.profile == Profile::kDeviceFaults && random.DrawBoolean(0.7));
+  if (has_power_cuts && scenario.profile == Profile::kDeviceFaults)
+    scenario.profile = Profile::kWithinBudget;
+  AddDiskCacheFaults(has_power_cuts, random, scenario);
+  return scenario;
+}
+
 double ConvertToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
@@ -175,7 +198,7 @@ std::string DescribeFault(const Fault& fault) {
                   kFaultNames[static_cast<size_t>(fault.kind)], FormatNodes(fault.targets));
   if (fault.kind >= FaultKind::kPartition && fault.kind <= FaultKind::kResetConnections) {
     text += ", peers " + FormatNodes(fault.peers);
-  } else if (fault.kind == FaultKind::kSlowPort) {
+  } else if (fault.kind == FaultKind::kSlowPort || fault.kind == FaultKind::kSlowCache) {
     text += fmt::format(" by {} ms", fault.port_delay / 1ms);
   } else if (fault.kind == FaultKind::kLie) {
     const LieConfig& lie = fault.config.lie;
@@ -193,6 +216,7 @@ std::string DescribeFault(const Fault& fault) {
 }  // namespace
 
 Scenario GenerateScenario(uint64_t seed) {
+  if (seed >= kFirstDiskCacheSeed) return GenerateDiskCacheScenario(seed);
   ScenarioRandom random(seed);
   Scenario scenario{
       .seed = seed,
@@ -256,6 +280,11 @@ std::string DescribeScenario(const Scenario& scenario) {
       scenario.tuning.lanes.max_lane_count, scenario.tuning.lanes.group_row_count,
       scenario.tuning.max_pass_row_count, scenario.network.delay.max / 1ms,
       scenario.network.loss_fraction);
+  if (const auto& limits = scenario.disk_cache_limits) {
+    text +=
+        fmt::format("  with disk caches of {} bytes, {} bytes a day, for {} s\n",
+                    limits->capacity_bytes, limits->write_bytes_per_day, limits->retention / 1s);
+  }
   if (scenario.board_failure_timeout) {
     text += fmt::format("  board failure timeout {} s, {} spares\n",
                         *scenario.board_failure_timeout / 1s, scenario.spare_count);

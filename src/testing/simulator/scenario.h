@@ -69,6 +69,12 @@ enum class FaultKind {
   kDamageCode,
   kPauseStoreMember,
   kSlowPort,
+  // On the disk cache of any node, which keeps running.
+  kDamageCacheFiles,
+  kRestoreOldCacheFiles,  // At its end, the files of its start return.
+  kReadOnlyCache,
+  kFullCache,
+  kSlowCache,
 };
 
 // Nodes 0 to 2 are the coordinators; the devices follow by slot. Bit i stands for node i.
@@ -82,7 +88,7 @@ struct Fault {
   NodeMask targets = 0;
   NodeMask peers = 0;     // For the network faults.
   FaultConfig config;     // For kThrottle, kLie and kGlitch.
-  Duration port_delay{};  // For kSlowPort.
+  Duration port_delay{};  // For kSlowPort, and the latency of kSlowCache.
 };
 
 enum class ClientKind {
@@ -135,6 +141,7 @@ struct Scenario {
   std::vector<Fault> faults;
   // Without one, no board is absent for long enough to cause a re-encoding.
   std::optional<Duration> board_failure_timeout;
+  std::optional<disk_cache::Limits> disk_cache_limits;  // Without them, no node has a disk cache.
   uint32_t spare_count = 0;
   bool is_last_spare_secured = false;
 };
@@ -148,6 +155,8 @@ inline constexpr uint64_t kFirstCodeDamageSeed = 7'000'000'000;
 // From this seed on, boards also fail for good, and only some scenarios have those two faults.
 // Every seventh has the profile kAttrition.
 inline constexpr uint64_t kFirstAttritionSeed = 8'000'000'000;
+// From this seed on, a scenario is one of the above with disk caches, their faults and power cuts.
+inline constexpr uint64_t kFirstDiskCacheSeed = 20'000'000'000;
 
 // The profile of any other seed is `seed` modulo kProfileCount.
 Scenario GenerateScenario(uint64_t seed);

@@ -71,15 +71,17 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
               auditor),
           tasks(process.environment_.scheduler, loop, pool,
                 {{}, process.environment_.max_task_delay}),
+          disk(process.environment_.scheduler, loop, process.machine_.cache_directory_),
           engine(MakeOptions(process, requests_staging), loop, tap, cache_tap, tasks) {
       engine.SetListener(process);
     }
 
-    coordinator::EngineOptions MakeOptions(Process& process, bool requests_staging) const {
+    coordinator::EngineOptions MakeOptions(Process& process, bool requests_staging) {
       coordinator::EngineOptions options = setup.options;
       options.coordinator_id = process.machine_.id_;
       options.is_model_confirmed = [this] { return is_confirmed; };
       options.requests_staging = requests_staging;
+      options.archive.disk = disk.GetDisk();
       options.damage = process.damage_;
       options.self_check = {process.self_check_.MakeGate(loop),
                             process.self_check_.MakeGate(loop, /*is_urgent=*/true),
@@ -99,6 +101,7 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
     HeadRoundTap tap;
     ThreadPool pool{1};
     SimulatedTaskRunner tasks;
+    SimulatedDisk disk;
     coordinator::Engine engine;
   };
 
@@ -229,9 +232,11 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
   CallbackGuard guard_;
 };
 
-SimulatedCoordinator::SimulatedCoordinator(const CoordinatorEnvironment& environment, uint32_t id)
+SimulatedCoordinator::SimulatedCoordinator(const CoordinatorEnvironment& environment, uint32_t id,
+                                           MemoryCacheDirectory* cache_directory)
     : environment_(environment),
       id_(id),
+      cache_directory_(cache_directory),
       engine_loop_(environment.scheduler, id),
       control_loop_(environment.scheduler, id) {
   // Calendar clocks disagree by up to a day.

@@ -9,6 +9,7 @@
 #include "coordinator/control/log/request_log.h"
 #include "coordinator/engine/engine.h"
 #include "coordinator/remediation/remediation_controller.h"
+#include "testing/fakes/simulated_disk.h"
 #include "testing/fakes/simulated_store.h"
 #include "testing/simulator/promise_checker.h"
 
@@ -46,7 +47,8 @@ class SimulatedCoordinator {
     std::map<const void*, coordinator::Subscription> subscriptions;  // By client; never iterated.
   };
 
-  SimulatedCoordinator(const CoordinatorEnvironment& environment, uint32_t id);
+  SimulatedCoordinator(const CoordinatorEnvironment& environment, uint32_t id,
+                       MemoryCacheDirectory* cache_directory);
   ~SimulatedCoordinator();
 
   // Kills the process first if it is running.
@@ -72,6 +74,7 @@ class SimulatedCoordinator {
 
   const CoordinatorEnvironment& environment_;
   const uint32_t id_;
+  MemoryCacheDirectory* const cache_directory_;  // May be null.
   SimulatedLoop engine_loop_;
   SimulatedLoop control_loop_;
   coordinator::GeneratorStatus engine_status_;

@@ -77,7 +77,7 @@ SimulatedStation::SimulatedStation(Scheduler& scheduler, const Scenario& scenari
       store_(scheduler, network_, scenario.store),
       environment_(MakeEnvironment()) {
   for (uint32_t id = 0; id < kSimulatedCoordinatorCount; ++id) {
-    coordinators_.emplace_back(environment_, id);
+    coordinators_.emplace_back(environment_, id, cache_disks_.FindDirectory(id));
   }
   for (uint32_t slot = 0; slot < scenario.code.GetDeviceCount(); ++slot) {
     devices_.emplace_back(
@@ -85,7 +85,8 @@ SimulatedStation::SimulatedStation(Scheduler& scheduler, const Scenario& scenari
         device::ShareService::Options{
             .slot = slot,
             .coordinator_count = kSimulatedCoordinatorCount,
-            .memory_bytes = memory_limits_.device_bytes - protocol::kDeviceOverheadBytes});
+            .memory_bytes = memory_limits_.device_bytes - protocol::kDeviceOverheadBytes},
+        cache_disks_.FindDirectory(GetDeviceNode(slot)));
   }
 }
 
@@ -124,7 +125,8 @@ const EngineSetup& SimulatedStation::GetEngineSetup(uint32_t data_shard_count) {
        .secret = secret,
        .memory_plan = MakeScenarioMemoryPlan(scenario_, model_.GetConfig(), code, memory_limits_),
        .write_evidence = std::bind_front(&SimulatedStation::CheckEvidence, this),
-       .tuning = scenario_.tuning}};
+       .tuning = scenario_.tuning,
+       .archive = {.limits = scenario_.disk_cache_limits.value_or(disk_cache::Limits())}}};
   for (uint32_t slot = 0; slot < code.GetDeviceCount(); ++slot) {
     setup.head_shards.push_back(
         *coding::EncodeWeightShard(code, model_, model_.GetConfig().GetMatrixCount() - 1, slot));
@@ -250,6 +252,7 @@ void SimulatedStation::ReplaceBoard(uint32_t slot, uint32_t generation,
 }
 
 void SimulatedStation::ApplyOneTimeEffect(const Fault& fault, NodeId node) {
+  cache_disks_.ApplyOneTimeEffect(fault, node);
   SplitMix64& random = scheduler_.GetRandom();
   const uint32_t slot = node - GetDeviceNode(0);
   if (fault.kind == FaultKind::kResetConnections) {
@@ -273,6 +276,7 @@ void SimulatedStation::ApplyOneTimeEffect(const Fault& fault, NodeId node) {
 
 void SimulatedStation::ApplyActiveFaults() {
   UpdateLinks();
+  cache_disks_.ApplyActiveFaults(active_faults_);
   for (uint32_t id = 0; id < coordinators_.size(); ++id) {
     SimulatedCoordinator& coordinator = coordinators_[id];
     if (coordinator.IsRunning() == IsNodeDown(id)) {

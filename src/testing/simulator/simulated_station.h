@@ -10,6 +10,7 @@
 
 #include "testing/device_fixtures/simulated_device.h"
 #include "testing/simulator/scenario.h"
+#include "testing/simulator/simulated_cache_disks.h"
 #include "testing/simulator/simulated_coordinator.h"
 
 namespace codedlm::testing {
@@ -41,6 +42,8 @@ class SimulatedStation {
   // Lets each spare that `admissions` name take over its node, without the node's active faults.
   void InstallSpares(const std::vector<coordinator::AdmissionRecord>& admissions);
 
+  const SimulatedCacheDisks& GetCacheDisks() const { return cache_disks_; }
+
  private:
   CoordinatorEnvironment MakeEnvironment();
   const EngineSetup& GetEngineSetup(uint32_t data_shard_count);
@@ -64,6 +67,7 @@ class SimulatedStation {
   PromiseChecker& checker_;
   const coordinator::MemoryLimits memory_limits_;
   std::map<uint32_t, EngineSetup> engine_setups_;  // By k.
+  SimulatedCacheDisks cache_disks_{scheduler_, scenario_};
   SimulatedNetwork network_;
   SimulatedStore store_;
   std::map<std::string_view, uint64_t> round_event_counts_;

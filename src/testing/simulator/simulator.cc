@@ -344,6 +344,7 @@ class Simulation {
       return fault.kind == FaultKind::kLie || fault.kind == FaultKind::kGlitch;
     });
     counts["restarted inputs without a liar"] = has_liar ? 0 : counts["restarted inputs"];
+    station_.GetCacheDisks().CountEvents(counts);
     counts["demotions"] = checker_.GetDemotionCount();
     counts["resumed answers"] = checker_.GetResumedJobCount();
     counts["tokens cached for other users"] = checker_.GetSharedTokenCount();

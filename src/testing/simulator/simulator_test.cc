@@ -69,6 +69,12 @@ TEST_F(SimulatorTest, ColludersCannotCorruptRepairs) {
   RunProfile(Profile::kRepairCollusion, {"wrong shares", "repaired block shares"});
 }
 
+TEST_F(SimulatorTest, PowerCutsAndFaultyDiskCachesChangeNoToken) {
+  std::vector<uint64_t> seeds(kSeedsPerProfile);
+  std::iota(seeds.begin(), seeds.end(), kFirstDiskCacheSeed);
+  RunSeeds(seeds, {"read metadata files", "read share files", "recomputed tokens", "wrong shares"});
+}
+
 // Only one spare device is healthy. The further seeds vary the delays of the same scenario.
 TEST_F(SimulatorTest, TwoSlowDevicesAndALiarDelayNoToken) {
   Scenario scenario = GenerateScenario(151'017'498);

@@ -1,0 +1,1 @@
+codedlm_add_module(disk_cache DEPENDS codedlm_net TEST_DEPENDS codedlm_fakes)
