@@ -17,6 +17,13 @@ constexpr size_t kMaxTaskBytes = 1 << 20;
 
 }  // namespace
 
+size_t CountAttentionTasks(size_t byte_count, size_t thread_count, size_t kv_head_count) {
+  const size_t used_thread_count =
+      std::clamp<size_t>(byte_count / kMinWorkerBytes, 1, thread_count);
+  return std::min(RoundUp(DivideRoundingUp(byte_count, kMaxTaskBytes), used_thread_count),
+                  kv_head_count);
+}
+
 LayerAttention::LayerAttention(TaskRunner& tasks, RoundRunner& runner, BlockCache& cache,
                                const model::ModelConfig& config, model::ForwardPass& pass,
                                Callbacks callbacks)
@@ -161,17 +168,10 @@ void LayerAttention::RestoreBlocks(size_t first_block, size_t block_count, Round
   }
 }
 
-// Uses all threads if each gets enough work, and keeps each task short.
-size_t LayerAttention::CountLocalTasks(size_t byte_count) const {
-  const size_t count = std::max(std::min(tasks_.GetThreadCount(), byte_count / kMinWorkerBytes),
-                                DivideRoundingUp(byte_count, kMaxTaskBytes));
-  return std::clamp<size_t>(count, 1, config_.kv_head_count);
-}
-
 void LayerAttention::AttendLocally() {
   const size_t byte_count =
       views_.size() * cache_.GetLayout().GetLayerValueSize() * chunk_.row_count;
-  task_count_ = CountLocalTasks(byte_count);
+  task_count_ = CountAttentionTasks(byte_count, tasks_.GetThreadCount(), config_.kv_head_count);
   unfinished_task_count_ = unreported_task_count_ = task_count_;
   are_activations_intact_.reset();
   for (size_t index = 0; index < task_count_; ++index) {

@@ -15,6 +15,10 @@
 
 namespace codedlm::coordinator {
 
+// Returns the number of tasks for attention that reads `byte_count` bytes, which is positive. Each
+// task is short, and each thread that is worth waking gets equally many.
+size_t CountAttentionTasks(size_t byte_count, size_t thread_count, size_t kv_head_count);
+
 // Runs the attention stage of a pass that has one chunk. Resident blocks are attended locally. For
 // the others, a chunk of few rows runs a scores round and a values round, and a longer chunk
 // fetches the layer. Local attention is split into tasks by KV heads. The chunk that ends a
@@ -54,7 +58,6 @@ class LayerAttention {
   void StartValuesRound();
   void StartFetches();
   void RestoreBlocks(size_t first_block, size_t block_count, RoundResult result);
-  size_t CountLocalTasks(size_t byte_count) const;
   void AttendLocally();
   void AttendKvHeads(size_t task_index);
   void FinishLayer();

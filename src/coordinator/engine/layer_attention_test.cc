@@ -1,0 +1,28 @@
+#include "coordinator/engine/layer_attention.h"
+
+#include <gtest/gtest.h>
+
+namespace codedlm::coordinator {
+namespace {
+
+constexpr size_t kBlockBytes = 128 << 10;  // One layer of `13b`, which has 8 KV heads.
+
+TEST(CountAttentionTasksTest, OneRowGivesEachOfFourThreadsEquallyManyHeads) {
+  for (size_t block_count = 2; block_count <= 128; ++block_count) {
+    const size_t task_count = CountAttentionTasks(block_count * kBlockBytes, 4, 8);
+    EXPECT_TRUE(task_count == 4 || task_count == 8) << block_count << " blocks: " << task_count;
+  }
+}
+
+TEST(CountAttentionTasksTest, OneThreadSplitsOnlyLongContexts) {
+  EXPECT_EQ(CountAttentionTasks(4 * kBlockBytes, 1, 8), 1);
+  EXPECT_EQ(CountAttentionTasks(15 * kBlockBytes, 1, 8), 2);
+  EXPECT_EQ(CountAttentionTasks(63 * kBlockBytes, 1, 8), 8);
+}
+
+TEST(CountAttentionTasksTest, SmallModelUsesOneThread) {
+  EXPECT_EQ(CountAttentionTasks(8 << 10, 4, 2), 1);
+}
+
+}  // namespace
+}  // namespace codedlm::coordinator
