@@ -41,6 +41,7 @@ struct GenerateOptions {
   uint32_t arithmetic_version = model::kLatestArithmeticVersion;
   std::optional<bool> has_narrow_cache;
   std::optional<uint32_t> layer_count;
+  std::optional<uint32_t> vocabulary_size;
   std::filesystem::path output_directory;
 };
 
@@ -50,6 +51,7 @@ Status RunGenerate(const GenerateOptions& options) {
       model::GetPresetConfig(options.preset, options.weight_bits, options.arithmetic_version));
   config.has_narrow_cache = options.has_narrow_cache.value_or(config.has_narrow_cache);
   config.layer_count = options.layer_count.value_or(config.layer_count);
+  config.vocabulary_size = options.vocabulary_size.value_or(config.vocabulary_size);
   model::SetDefaultPrecision(options.weight_bits, config);
   ThreadPool pool;
   CODEDLM_RETURN_IF_ERROR(
@@ -69,6 +71,10 @@ CommandRegistration::Action DefineGenerate(CLI::App& command) {
   DefineArithmeticOptions(command, options->arithmetic_version, options->has_narrow_cache);
   command.add_option("--layer-count", options->layer_count, "Replaces the preset's layer count")
       ->check(CLI::Range(1U, model::ModelConfig::kMaxLayerCount));
+  command
+      .add_option("--vocabulary-size", options->vocabulary_size,
+                  "Replaces the preset's vocabulary size")
+      ->check(CLI::Range(512U, 1U << 18));
   command.add_option("--output", options->output_directory, "Model directory to write")->required();
   return [options] { return RunGenerate(*options); };
 }
