@@ -7,8 +7,8 @@
 
 namespace codedlm {
 
-// How many self-checks each coordinator of a station is known to have failed. Counts never
-// decrease. Thread-safe.
+// How often each coordinator of a station is known to have failed a self-check or, as a suspect, an
+// audit. Counts never decrease. Thread-safe.
 class FailureCounts {
  public:
   static constexpr uint32_t kMaxCoordinatorCount = 32;
@@ -30,7 +30,14 @@ class FailureCounts {
     return counts;
   }
 
+  // Bit i of `mask` means that no cache data is taken from coordinator i.
+  void SetDistrustedMask(uint32_t mask) { distrusted_mask_ = mask; }
+  bool IsDistrusted(uint32_t coordinator_id) const {
+    return (distrusted_mask_ >> coordinator_id & 1) != 0;
+  }
+
  private:
+  std::atomic<uint32_t> distrusted_mask_ = 0;
   std::array<std::atomic<uint32_t>, kMaxCoordinatorCount> counts_{};
 };
 

@@ -369,7 +369,7 @@ void BlockCache::PurgeRevokedBlocks() {
   }
   for (CacheBlock* block : revoked_blocks) RetireBlock(*block);
   if (revoked_blocks.empty()) return;
-  spdlog::warn("{} cache blocks are purged, because a producer has failed its self-check",
+  spdlog::warn("{} cache blocks are purged, because a producer has failed a check",
                revoked_blocks.size());
 }
 

@@ -76,7 +76,8 @@ class BlockCache;
 // devices.
 class BlockPin {
  public:
-  enum class Kind { kSession, kStandby };
+  // kPrivate is for a block that the cache does not list.
+  enum class Kind { kSession, kStandby, kPrivate };
 
   BlockPin(BlockCache& cache, CacheBlock& block, Kind kind);
   BlockPin(BlockPin&& other) noexcept;

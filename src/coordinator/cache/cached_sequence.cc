@@ -203,7 +203,7 @@ bool CachedSequence::VerifyChunk(uint32_t row_count) {
     if (seal) seals_.push_back(std::move(*seal));
     is_chunk_damaged_ = !seal;
   }
-  for (size_t i = 0; i < seals_.size() && !is_chunk_damaged_; ++i) {
+  for (size_t i = 0; i < seals_.size() && !is_chunk_damaged_ && !IsPrivate(); ++i) {
     if (cache_.AgreesWithKnownBlock(names_[blocks_.size() + i], seals_[i])) continue;
     TruncateBlocks(blocks_.size());
     is_chunk_damaged_ = true;
@@ -222,6 +222,7 @@ bool CachedSequence::VerifyTokens() {
 // A retired block is lost, so the session's next preparation drops it.
 void CachedSequence::RepairBlocks() {
   CancelSealing();
+  if (IsPrivate()) TruncateBlocks(0);
   for (const BlockPin& block : blocks_) cache_.VerifyBlock(*block);
   DamageCounter& damage = cache_.GetDamageCounter();
   // Damage that no check finds any more was in the chunk's own positions or buffers.
@@ -233,15 +234,29 @@ void CachedSequence::RepairBlocks() {
   }
 }
 
+CacheBlock& CachedSequence::AddSealedBlock(BlockSeal seal) {
+  const auto index = static_cast<uint32_t>(blocks_.size());
+  Bytes values = std::move(open_blocks_.front()).TakeSealedValues();
+  if (!IsPrivate()) {
+    return cache_.AddSealedBlock(names_[index], index, std::move(values), std::move(seal),
+                                 provenance_);
+  }
+  Bytes metadata =
+      cache_.GetMetadataLayout(index).TrimMetadata(names_[index], index, seal.metadata);
+  return private_blocks_.emplace_back(CacheBlock{.name = names_[index],
+                                                 .index = index,
+                                                 .metadata = MakeSharedBytes(std::move(metadata)),
+                                                 .values = MakeSharedBytes(std::move(values)),
+                                                 .provenance = provenance_});
+}
+
 void CachedSequence::CommitChunk(uint32_t row_count) {
   computed_count_ += row_count;
   CODEDLM_CHECK(blocks_.size() + seals_.size() == computed_count_ / model::kBlockPositions);
   seal_computations_.clear();
   context_ = nullptr;
   for (BlockSeal& seal : std::exchange(seals_, {})) {
-    CacheBlock& block = cache_.AddSealedBlock(names_[blocks_.size()], blocks_.size(),
-                                              std::move(open_blocks_.front()).TakeSealedValues(),
-                                              std::move(seal), provenance_);
+    CacheBlock& block = AddSealedBlock(std::move(seal));
     if (!blocks_.empty()) block.session_rank = blocks_.back()->session_rank;
     provenance_.AddSource(block.provenance);  // A known block keeps its own.
     open_blocks_.erase(open_blocks_.begin());

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -32,7 +33,8 @@ struct SealedContext {
 // One session's tokens and the cache of its computed positions: sealed blocks, then open ones.
 class CachedSequence {
  public:
-  // Sequences share blocks only within one `scope`, and within the shared prefixes.
+  // Sequences share blocks only within one `scope`, and within the shared prefixes. With
+  // kPrivate, the sequence keeps the blocks that it seals to itself, and must not attach any.
   CachedSequence(BlockCache& cache, const std::vector<TokenId>& tokens, std::string_view scope,
                  BlockPin::Kind pin_kind = BlockPin::Kind::kSession);
   CachedSequence(const CachedSequence&) = delete;
@@ -133,6 +135,8 @@ class CachedSequence {
   // Call before any change of the open blocks.
   void CancelSealing();
   void DropOpenBlocks();
+  bool IsPrivate() const { return pin_kind_ == BlockPin::Kind::kPrivate; }
+  CacheBlock& AddSealedBlock(BlockSeal seal);
 
   BlockCache& cache_;
   BlockPin::Kind pin_kind_;
@@ -140,6 +144,7 @@ class CachedSequence {
   std::shared_ptr<RedundantCopies<std::vector<TokenId>>> token_copies_;
   Digest scope_key_;
   std::vector<Digest> names_;  // Of every full block of tokens, computed or not.
+  std::deque<CacheBlock> private_blocks_;
   std::vector<BlockPin> blocks_;
   std::vector<OpenBlock> open_blocks_;
   uint32_t computed_count_ = 0;

@@ -150,8 +150,12 @@ void CoordinatorLinks::OnFrame(uint32_t peer, Frame frame) {
   proto::CacheExchangeMessage message;
   if (!message.ParseFromString(frame.header)) return;
   liveness_.RecordMessage(peer, GetTickTime());
+  const bool is_distrusted = failures_->IsDistrusted(peer);
+  // All cache data travels in payloads.
+  if (is_distrusted && frame.payload != nullptr && !frame.payload->empty()) return;
   if (message.has_load()) {
     peers_[peer].load = message.load();
+    if (is_distrusted) peers_[peer].load.clear_offered_row_count();
     // The peer may fail before the next tick.
     last_reservations_[peer] = {message.load().reserved_block_count(),
                                 tick_ + kOrphanedReservationTicks};

@@ -32,6 +32,12 @@ bool Provenance::IsRevoked(const FailureCounts& failures) const {
   return false;
 }
 
+uint32_t Provenance::GetProducerMask() const {
+  uint32_t mask = 0;
+  for (uint32_t id = 0; id < stamps_.size(); ++id) mask |= stamps_[id] != 0 ? 1U << id : 0;
+  return mask;
+}
+
 void Provenance::AddStamp(uint32_t coordinator_id, uint32_t stamp) {
   if (stamp == 0) return;
   if (stamps_.size() <= coordinator_id) stamps_.resize(coordinator_id + 1);

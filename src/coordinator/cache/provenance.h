@@ -22,6 +22,7 @@ class Provenance {
   void AddProducer(uint32_t coordinator_id, const FailureCounts& failures);
   void AddSource(const Provenance& source);
   bool IsRevoked(const FailureCounts& failures) const;
+  uint32_t GetProducerMask() const;  // Bit i stands for coordinator i.
 
   // By coordinator id: 1 plus the lowest failure count with which it was a producer, or else 0.
   const std::vector<uint32_t>& GetStamps() const { return stamps_; }

@@ -60,7 +60,8 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices,
       key_monitor_(loop, options_.weight_keys, options_.load_weight_keys, options_.damage),
       weight_rounds_(options_.model, options_.code, options_.weight_keys, options_.tuning.rounds,
                      tasks.GetThreadCount()),
-      lane_services_{options_.model, tasks, devices_, runner_, weight_rounds_, cache_},
+      lane_services_{options_.model,          tasks, devices_, runner_, weight_rounds_, cache_,
+                     options_.filter_products},
       prompts_(lane_services_, options_.tuning.lanes, std::bind_front(&Engine::EndPass, this)),
       merger_(loop, peers_, runner_.GetTimings(), options_.code.GetDeviceCount(),
               [this] { RequestPass(); }),
@@ -131,7 +132,8 @@ void Engine::HandleTick() {
   runner_.HandleTick();
   spreader_.HandleTick();
   slice_server_.HandleTick();
-  sessions_.HandleTick(slice_server_.GetOpenBlockCount());
+  replays_.HandleTick();
+  sessions_.HandleTick(slice_server_.GetOpenBlockCount() + replays_.CountMemoryUnits());
   if (!HasRunningPass() || cache_.IsWriteBackFull()) {
     cache_.GetShareWriter().SendAllShares();
   }
@@ -336,7 +338,8 @@ GeneratedToken Engine::AppendToken(Session& session, sampling::SampledToken samp
       .cached_prompt_token_count = job.prompt_token_count - session.computed_prompt_count,
       .finish_reason = sampled.finish_reason,
       .logprobs = std::move(sampled.logprobs),
-      .error = std::move(sampled.error)};
+      .error = std::move(sampled.error),
+      .producer_mask = session.sequence->GetProvenance().GetProducerMask()};
   ++counters_.generated_tokens;
   session.last_token_time = loop_.GetTime();
   if (generated.answer_index == 0) counters_.cached_tokens += generated.cached_prompt_token_count;

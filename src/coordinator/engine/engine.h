@@ -11,6 +11,7 @@
 #include "coordinator/engine/lane_merger.h"
 #include "coordinator/engine/pass_pipeline.h"
 #include "coordinator/engine/prompt_spreader.h"
+#include "coordinator/engine/replay_runner.h"
 #include "coordinator/engine/session_table.h"
 #include "coordinator/engine/slice_server.h"
 #include "coordinator/engine/stall_probe.h"
@@ -55,6 +56,8 @@ struct EngineOptions {
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
   SelfCheckOptions self_check;
   BlockArchiveOptions archive;
+  SourceTokenizer tokenize_source;  // May be empty.
+  ProductFilter filter_products;
 };
 
 // The Generator of one coordinator: computes its sessions' tokens on the devices. It does no I/O of
@@ -76,6 +79,7 @@ class Engine final : public Generator, private DeviceObserver {
   void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) override;
   void SetSlotRecords(std::vector<SlotRecord> records) override;
   void SetLagState(LagState state) override;
+  void UpdateReplays(ReplayUpdate update) { replays_.ApplyUpdate(std::move(update)); }
 
   // The store's witness messages share the engine's connections to the devices.
   void SetWitnessHandler(WitnessHandler handler) { on_witness_reply_ = std::move(handler); }
@@ -148,6 +152,8 @@ class Engine final : public Generator, private DeviceObserver {
   IntegrityMonitor integrity_{options_.model, options_.codec, *options_.damage};
   PromptSpreader spreader_;
   SliceServer slice_server_;
+  ReplayRunner replays_{loop_,      lane_services_, options_.tuning.lanes,   options_.memory_plan,
+                        integrity_, options_.codec, options_.tokenize_source};
   SystemPromptWarmer warmer_{options_.system_prompt, options_.memory_plan, options_.codec,
                              sessions_};
   StallProbe probe_{options_.codec, sessions_};

@@ -54,6 +54,7 @@ void PassPipeline::StartPass(std::vector<SessionChunk> chunks, const PassOptions
   for (const std::vector<LaneChunk>& lane_chunks : DivideRows(lane_count)) {
     proto::RoundRequest flags;
     flags.set_is_bulk(options.is_bulk);
+    flags.set_is_background(options.is_background);
     if (merge) flags.set_merged_lane(1 + (merge->rotation + active_lane_count_) % lane_count);
     for (const auto& [session, position, row_count] : lane_chunks) {
       if (position < session->job.prompt_token_count) flags.set_has_prefill_rows(true);
@@ -69,7 +70,7 @@ void PassPipeline::AddGroups(Lane& lane, const LaneChunk& chunk) {
   const SessionChunk& whole = FindChunk(*chunk.session);
   const uint32_t end = chunk.first_position + chunk.row_count;
   const uint32_t step = CanSplitChunk(*chunk.session) ? tuning_.group_row_count : chunk.row_count;
-  for (uint32_t position = chunk.first_position; position < end; position += step) {
+  for (uint32_t position = chunk.first_position; position < end;) {
     if (active_group_count_ == groups_.size()) {
       groups_.emplace_back(
           services_, [this] { StartReadyWork(); },
@@ -84,9 +85,14 @@ void PassPipeline::AddGroups(Lane& lane, const LaneChunk& chunk) {
     } else if (whole.exchange) {
       ready_layer_count = &whole.exchange->GetReadyLayerCount();
     }
-    const uint32_t row_count = std::min(step, end - position);
+    uint32_t row_count = 1;
+    while (row_count < std::min(step, end - position) &&
+           !chunk.session->IsSampled(position + row_count - 1)) {
+      ++row_count;
+    }
     lane.AddGroup(groups_[active_group_count_++], {chunk.session, position, row_count},
                   ready_layer_count);
+    position += row_count;
   }
 }
 
@@ -167,7 +173,9 @@ void PassPipeline::StartReadyWork() {
     if (!group.NeedsToken()) continue;
     std::optional<sampling::SampledToken> token = group.TakeToken();
     if (!token) return FailPass();
-    FindChunk(*group.GetChunk().session).token = std::move(*token);
+    SessionChunk& chunk = FindChunk(*group.GetChunk().session);
+    (chunk.session->is_replay ? chunk.replayed_tokens.emplace_back() : chunk.token) =
+        std::move(*token);
   }
   on_end_(AbandonPass());
 }

@@ -27,7 +27,8 @@ struct LaneTuning {
 struct PassOptions {
   // The pass yields to the others on the owner, the devices and the link.
   bool is_bulk = false;
-  Duration network_wait{};  // Of each round. Further lanes fill it.
+  bool is_background = false;  // The devices serve it only when no other round waits.
+  Duration network_wait{};     // Of each round. Further lanes fill it.
   std::optional<MergePlan> merge;
 };
 

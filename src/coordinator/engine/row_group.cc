@@ -40,7 +40,7 @@ void RowGroup::Start(const LaneChunk& chunk, const uint32_t* ready_layer_count,
   previewed_block_count_ = 0;
   has_preview_overflow_ = has_replaced_blocks_ = false;
   const std::span tokens = chunk.session->sequence->GetTokens();
-  needs_token_ = chunk.first_position + chunk.row_count == tokens.size();
+  needs_token_ = chunk.session->IsSampled(chunk.first_position + chunk.row_count - 1);
   tokens_.assign(&tokens[chunk.first_position], &tokens[chunk.first_position] + chunk.row_count);
   const model::Chunk rows{
       .tokens = tokens_, .first_position = chunk.first_position, .needs_logits = needs_token_};
@@ -70,6 +70,8 @@ void RowGroup::SubmitInput(uint64_t round_id) {
 
 void RowGroup::ConsumeProducts(RoundResult result) {
   if (!VerifyActivations()) return;
+  if (services_.filter_products)
+    result = services_.filter_products(chunk_, pass_.GetMatrixIndex(), result);
   const bool updates_residual = pass_.UpdatesResidual();
   if (const coding::WeightRowOrder order =
           services_.weight_rounds.GetRowOrder(pass_.GetMatrixIndex());
@@ -199,9 +201,9 @@ void RowGroup::PrepareStage() {
     if (new_blocks_.empty())
       encoded_input_ = coding::EncodeInputRows(input, input.size() / pass_.GetLinearRowCount());
   } else if (pass_.GetStage() == model::ForwardPass::Stage::kDone) {
-    CachedSequence& sequence = *chunk_.session->sequence;
-    if (needs_token_)
-      token_ = chunk_.session->sampler.SampleToken(pass_.GetLogits(0), sequence.GetTokens());
+    const std::span tokens = std::span(chunk_.session->sequence->GetTokens())
+                                 .first(chunk_.first_position + chunk_.row_count);
+    if (needs_token_) token_ = chunk_.session->sampler.SampleToken(pass_.GetLogits(0), tokens);
   }
   stage_checksum_ = ComputeStageChecksum();
 }

@@ -11,6 +11,11 @@
 
 namespace codedlm::coordinator {
 
+// Replaces a weight round's verified products for `chunk`, on any thread. Only the miscomputing
+// coordinator of the tests has one.
+using ProductFilter =
+    std::function<RoundResult(const LaneChunk& chunk, uint32_t matrix_index, RoundResult products)>;
+
 // What all lanes of an engine use. The references outlive them.
 struct LaneServices {
   model::Model model;
@@ -19,6 +24,7 @@ struct LaneServices {
   RoundRunner& runner;
   const WeightRoundFactory& weight_rounds;
   BlockCache& cache;
+  ProductFilter filter_products;
 };
 
 // A few consecutive rows of one session, which move through the graph by themselves: each step is a
@@ -51,7 +57,7 @@ class RowGroup {
   State GetState() const { return state_; }
   const uint32_t& GetAttendedLayerCount() const { return attended_layer_count_; }
   const LaneChunk& GetChunk() const { return chunk_; }
-  // Whether its last row is the last of its sequence, and so gives a token.
+  // Whether its last row gives a token. No other row does.
   bool NeedsToken() const { return needs_token_; }
 
   // State kInputReady. Adds the input to the round, whose `consume` and `on_consumed` must then

@@ -28,6 +28,11 @@ struct Session {
            sequence->GetComputedCount() >= job.prompt_token_count;
   }
 
+  // Returns whether the row at `position` gets logits, and a sample from them.
+  bool IsSampled(uint32_t position) const {
+    return position + 1 >= (is_replay ? job.prompt_token_count : sequence->GetTokens().size());
+  }
+
   uint32_t CountAnswerTokens() const {
     return sequence->GetTokens().size() - job.prompt_token_count;
   }
@@ -41,6 +46,7 @@ struct Session {
   sampling::TokenSampler sampler;
   std::shared_ptr<CachedSequence> sequence;  // Null until the session is admitted.
   Lookup lookup = Lookup::kNotStarted;       // For prefixes that other owners have.
+  bool is_replay = false;  // Every row from the last one of the prompt on gets a sample.
   bool is_stopped = false;
   bool is_in_pass = false;               // Only the pass may change the sequence then.
   bool was_job_damaged_in_pass = false;  // The pass must then be discarded.
@@ -90,6 +96,7 @@ struct SessionChunk {
   std::shared_ptr<Session> session;
   uint32_t row_count = 0;
   sampling::SampledToken token;  // After a pass in which the chunk reached the end of its sequence.
+  std::vector<sampling::SampledToken> replayed_tokens;  // Instead of `token`, for a replay.
 
   // Only the first chunk of a pass can be spread over several coordinators.
   std::vector<RemoteSlice> peer_slices;  // On the owner; they precede its rows.

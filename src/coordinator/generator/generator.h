@@ -66,6 +66,8 @@ struct GeneratedToken {
   sampling::TokenLogprobs logprobs;                     // Empty unless the job asks for them.
   std::string error;                                    // For FinishReason::kError.
   std::string station_name;  // Where it was computed. Empty at a station that can have no peers.
+  // The coordinators that computed it or its cache, one bit each. 0 if a peer station did.
+  uint32_t producer_mask = 0;
 };
 
 // Totals since the process started.

@@ -1,0 +1,138 @@
+#include "coordinator/engine/engine_fixture.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+class EngineReplayTest : public EngineFixture {
+ protected:
+  static constexpr uint32_t kAnswerLength = 100;
+
+  // Replays the job "answer" on engine 1, with its first `token_count` tokens.
+  void StartReplay(size_t token_count, bool is_required = false) {
+    const InferenceJob& job = jobs_["answer"];
+    const auto on_progress = [this](const ReplayProgress& progress) {
+      is_impossible_ = progress.is_impossible;
+      samples_.resize(progress.first_index);
+      for (const sampling::SampledToken& sample : progress.samples)
+        samples_.push_back(sample.token);
+    };
+    const std::vector<TokenId>& answer = answers_["answer"];
+    GetAuditor().UpdateReplays(
+        {.started_jobs = {{.request_id = "answer",
+                           .request = {job.tokens, job.parameters},
+                           .max_token_count = job.GetMaxTotalTokenCount(),
+                           .is_required = is_required,
+                           .on_progress = on_progress}},
+         .appended_tokens = {{"answer", {answer.begin(), answer.begin() + token_count}}},
+         .is_station_idle = !is_required});
+  }
+
+  void ComputeAnswer() {
+    StartStation();
+    StartJob(0, "answer", MakePrompt(1, 300), kAnswerLength);
+    ExpectReferenceAnswers();
+  }
+
+  void ExpectAllSamples() {
+    WaitUntil([&] { return samples_.size() == kAnswerLength; });
+    EXPECT_EQ(samples_, answers_["answer"]);
+  }
+
+  Engine& GetAuditor() { return engines_[1]->engine; }
+
+  std::vector<TokenId> samples_;
+  bool is_impossible_ = false;
+};
+
+TEST_F(EngineReplayTest, SamplesEveryPositionWithoutTheCache) {
+  resident_block_count_ = 0;
+  ComputeAnswer();
+  SetLie(3, testing::LieMode::kOffByOne);
+  const size_t block_count = GetAuditor().GetCache().GetBlocks().size();
+  const GeneratorStatus before = engines_[1]->status;
+  StartReplay(kAnswerLength - 1);
+  ExpectAllSamples();
+  scheduler_.RunFor(std::chrono::milliseconds(200));
+  EXPECT_EQ(GetAuditor().GetCache().GetBlocks().size(), block_count);
+  const GeneratorStatus& after = engines_[1]->status;
+  EXPECT_EQ(after.counters.cache_rounds, before.counters.cache_rounds);
+  EXPECT_EQ(after.counters.prefilled_tokens, before.counters.prefilled_tokens);
+  EXPECT_EQ(after.round_totals.busy_time, before.round_totals.busy_time) << "it can demote nobody";
+}
+
+TEST_F(EngineReplayTest, StartsNoRoundWhileTheStationIsBusyAndKeepsItsProgress) {
+  ComputeAnswer();
+  StartReplay(kAnswerLength - 1);
+  WaitUntil([&] { return !samples_.empty(); });
+  GetAuditor().UpdateReplays({.is_station_idle = false});
+  const size_t sample_count = samples_.size();
+  ASSERT_LT(sample_count, kAnswerLength);
+  size_t request_count = 0;
+  engines_[1]->filter.should_drop = [&](uint32_t /*slot*/, const Frame& frame) {
+    proto::CoordinatorMessage message;
+    request_count += message.ParseFromString(frame.header) && message.has_round() ? 1 : 0;
+    return false;
+  };
+  scheduler_.RunFor(std::chrono::seconds(2));
+  EXPECT_EQ(request_count, 0);
+  const uint64_t round_count = engines_[1]->status.counters.weight_rounds;
+  GetAuditor().UpdateReplays({.is_station_idle = true});
+  ExpectAllSamples();
+  scheduler_.RunFor(std::chrono::milliseconds(200));
+  EXPECT_LT(engines_[1]->status.counters.weight_rounds - round_count, round_count / 2);
+}
+
+TEST_F(EngineReplayTest, RequiredReplayFollowsAnAnswerBesideOtherSessions) {
+  ComputeAnswer();
+  StartJob(1, "other", MakePrompt(2, 100), 200);
+  StartReplay(0, /*is_required=*/true);
+  const std::vector<TokenId>& answer = answers_["answer"];
+  for (size_t count = 0; count + 1 < kAnswerLength; count += 9) {
+    WaitUntil([&] { return samples_.size() == count + 1; });
+    GetAuditor().UpdateReplays(
+        {.appended_tokens = {{"answer", {&answer[count], &answer[count] + 9}}}});
+  }
+  ExpectAllSamples();
+  ExpectReferenceAnswers();
+}
+
+TEST_F(EngineReplayTest, StopsAtATokenOutsideTheVocabulary) {
+  ComputeAnswer();
+  answers_["answer"][10] = UINT32_MAX;
+  StartReplay(kAnswerLength - 1);
+  WaitUntil([&] { return samples_.size() >= 11; });
+  scheduler_.RunFor(std::chrono::seconds(1));
+  EXPECT_EQ(samples_.size(), 11);
+}
+
+TEST_F(EngineReplayTest, ReplayBeyondTheMemoryIsReportedAsImpossible) {
+  cache_bytes_[1] = 0;
+  StartStation();
+  jobs_["answer"] = {.tokens = MakePrompt(1, 4000), .prompt_token_count = 4000};
+  StartReplay(0);
+  EXPECT_TRUE(is_impossible_);
+}
+
+TEST_F(EngineReplayTest, DistrustedPeersSupplyNeitherBlocksNorSlices) {
+  StartStation();
+  const std::vector<TokenId> prompt = MakePrompt(1, 500);
+  StartJob(0, "first", prompt, 2);
+  ExpectReferenceAnswers();
+  const uint64_t slice_token_count = SumCounter(&GeneratorCounters::slice_tokens);
+  ASSERT_GT(slice_token_count, 0);
+  for (uint32_t id = 0; id < kEngineCount; ++id) {
+    for (uint32_t other = 0; other < kEngineCount; ++other)
+      self_checks_[id].failures->RaiseCount(other, 1);
+    self_checks_[id].failures->SetDistrustedMask(UINT32_MAX);
+  }
+  scheduler_.RunFor(std::chrono::milliseconds(300));
+  for (const uint32_t owner : {0, 1}) {
+    StartJob(owner, std::to_string(owner), prompt, 2);
+    ExpectReferenceAnswers();
+    EXPECT_EQ(cached_counts_[std::to_string(owner)], 0);
+  }
+  EXPECT_EQ(SumCounter(&GeneratorCounters::slice_tokens), slice_token_count);
+}
+
+}  // namespace
+}  // namespace codedlm::coordinator
