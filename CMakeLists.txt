@@ -55,7 +55,8 @@ set(modules
   launcher
   device
   coordinator/generator coordinator/rounds coordinator/cache coordinator/control/state
-    coordinator/control/heartbeats coordinator/control/scheduling coordinator/control/log
+    coordinator/control/heartbeats coordinator/control/scheduling coordinator/control/audit
+    coordinator/control/log
     coordinator/provisioning coordinator/engine coordinator/fleet coordinator/health
     coordinator/remediation coordinator/models coordinator/registry coordinator/self_check
     coordinator/sizing
@@ -67,7 +68,8 @@ set(modules
   coordinator_node
   cli
   testing/bit_flips testing/fakes testing/faulty_device testing/device_fixtures testing/emulator
-    testing/qemu_tracer testing/simulator testing/store_simulator testing/tls)
+    testing/faulty_coordinator testing/qemu_tracer testing/simulator
+    testing/store_simulator testing/tls)
 foreach(module IN LISTS modules)
   add_subdirectory(src/${module})
 endforeach()

@@ -62,6 +62,14 @@ function(codedlm_check_includes target)
   add_dependencies(${target} ${target}_includes)
 endfunction()
 
+# A coordinator's self-check needs a read-only GOT, and the digest of the linked file.
+function(codedlm_stamp_program target)
+  set(script ${PROJECT_SOURCE_DIR}/scripts/stamp-program)
+  target_link_options(${target} PRIVATE LINKER:-z,relro,-z,now)
+  set_property(TARGET ${target} APPEND PROPERTY LINK_DEPENDS ${script})
+  add_custom_command(TARGET ${target} POST_BUILD COMMAND ${script} $<TARGET_FILE:${target}>)
+endfunction()
+
 # codedlm_add_module(<name> [DEPENDS <library>...] [TEST_DEPENDS <library>...])
 #
 # Builds the current directory's sources into the static library codedlm_<name>, all *_test.cc

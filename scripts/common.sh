@@ -2,7 +2,8 @@
 # $programs.
 
 repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
-programs=(codedlm codedlm-faulty-device codedlm-emulator) # The targets of scripts/build.
+# The targets of scripts/build.
+programs=(codedlm codedlm-faulty-device codedlm-faulty-coordinator codedlm-emulator)
 
 run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi

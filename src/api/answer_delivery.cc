@@ -7,6 +7,7 @@
 #include "api/choice_formatter.h"
 #include "api/continuation.h"
 #include "api/dialect_formatter.h"
+#include "api/receipt.h"
 #include "api/request_summary.h"
 #include "base/json_lines.h"
 #include "net/http/gated_responder.h"
@@ -376,6 +377,25 @@ void SendRequestState(ApiContext& context, const RouteCall& call,
         Json state = FormatRequestState(*model, record);
         state["progress"] = FormatProgress(progress);
         return MakeJsonResponse(state);
+      },
+      std::bind_front(&net::HttpResponder::SendResponse,
+                      net::MakeGatedResponder(call.responder, context.options.gate)));
+}
+
+void SendReceipt(ApiContext& context, const RouteCall& call,
+                 const coordinator::SharedRequest& request) {
+  if (const std::optional<ApiError> error = FindReceiptError(*request))
+    return call.responder->SendResponse(MakeErrorResponse(*error));
+  FormatOnWorker<net::HttpResponse>(
+      context, call.user, call.responder, request,
+      [model = context.options.models->FindModel(request->model_digest),
+       signers = context.log.GetAuditLedger().signers,
+       authority =
+           context.options.coordinator_authority](const coordinator::RequestRecord& record) {
+        const Receipt receipt = MakeReceipt(record, signers, authority);
+        const Status status = VerifyReceiptSignatures(receipt).GetStatus();
+        return status.IsOk() ? MakeJsonResponse(FormatReceipt(*model, receipt))
+                             : MakeErrorResponse({500, "invalid_receipt", status.GetMessage()});
       },
       std::bind_front(&net::HttpResponder::SendResponse,
                       net::MakeGatedResponder(call.responder, context.options.gate)));

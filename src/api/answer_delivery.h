@@ -24,4 +24,8 @@ void SendWholeAnswer(ApiContext& context, const RouteCall& call,
 void SendRequestState(ApiContext& context, const RouteCall& call,
                       const coordinator::SharedRequest& request);
 
+// Sends the body of GET /v1/requests/{id}/receipt, or why there is none.
+void SendReceipt(ApiContext& context, const RouteCall& call,
+                 const coordinator::SharedRequest& request);
+
 }  // namespace codedlm::api

@@ -39,6 +39,8 @@ void AddStationNames(const coordinator::RequestRecord& record, Json& body) {
 }  // namespace
 
 std::optional<ApiError> FindOutcomeError(const coordinator::RequestRecord& record) {
+  if (record.audit.state == coordinator::AuditState::kFailed)
+    return ApiError{503, "audit_failed", record.audit.reason};
   if (record.state == coordinator::RequestState::kCancelled) {
     return ApiError{409, "request_cancelled",
                     fmt::format("the request was cancelled{}{}",
@@ -99,6 +101,8 @@ Json FormatRequestState(const coordinator::ServedModel& model,
   const std::optional<ApiError> error = FindOutcomeError(record);
   Json state = FormatEnvelope(model, record, "request");
   state["state"] = GetRequestStateName(record.state);
+  state["audit"] = GetAuditStateName(record);
+  state["correction"] = FormatOptionalText(record.audit.correction_id);
   state["owner"] = FormatOptional(record.owner_id);
   state["token_ids"] = record.answer;
   ChoiceFormatter formatter(model.codec, record);

@@ -13,7 +13,7 @@
 
 namespace codedlm::api {
 
-// Returns the error that ended `record`, if it was cancelled or refused.
+// Returns the error that ended `record`, if it was cancelled or refused, or failed its audit.
 std::optional<ApiError> FindOutcomeError(const coordinator::RequestRecord& record);
 
 // Returns the stream chunk that has `choice`, from ChoiceFormatter::FormatDelta.

@@ -48,6 +48,7 @@ class MockRequestLog : public coordinator::RequestLog {
               (override));
   MOCK_METHOD(const std::vector<coordinator::AdmissionRecord>&, GetAdmissions, (),
               (const, override));
+  MOCK_METHOD(const coordinator::AuditLedger&, GetAuditLedger, (), (const, override));
   MOCK_METHOD(void, UpdateNodeRecord,
               (coordinator::NodeKey, coordinator::NodeRecordUpdate, StatusCallback), (override));
   MOCK_METHOD(coordinator::NodeRecord, GetNodeRecord, (coordinator::NodeKey), (const, override));

@@ -48,7 +48,8 @@ struct ApiOptions {
   // Returns the coordinator CA, as PEM, of the present peer with this name, or an empty string.
   std::function<std::string(const std::string& name)> find_station_authority =
       [](const std::string&) { return std::string(); };
-  CheckGate gate = RunUnchecked;  // For the text of answers.
+  std::string coordinator_authority;  // The coordinator CA, as PEM, for receipts.
+  CheckGate gate = RunUnchecked;      // For the text of answers.
 };
 
 }  // namespace codedlm::api

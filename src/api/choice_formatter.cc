@@ -9,11 +9,6 @@ namespace {
 
 constexpr size_t kCallIdBytes = 12;
 
-bool IsComplete(const coordinator::RequestRecord& record) {
-  return record.state == coordinator::RequestState::kStopped ||
-         record.state == coordinator::RequestState::kLengthReached;
-}
-
 answer::AnswerParser CreateParser(const text::TextCodec& codec,
                                   const sampling::InferenceParameters& parameters,
                                   const answer::ResponseOptions& response) {
@@ -35,7 +30,7 @@ void ChoiceFormatter::ParseNextToken(const coordinator::RequestRecord& record,
                                      answer::AnswerDelta& delta) {
   const TokenId token = record.answer[token_count_++];
   const bool is_last = token_count_ == record.answer.size();
-  parser_.ParseToken(token, is_last && IsComplete(record), delta);
+  parser_.ParseToken(token, is_last && record.HasResult(), delta);
   if (is_last && record.state == coordinator::RequestState::kInvalidAnswer)
     parser_.DiscardHeldCalls(delta);
   character_count_ += std::ranges::count_if(codec_.GetTokenBytes(token),
@@ -50,7 +45,7 @@ answer::AnswerDelta ChoiceFormatter::SkipTokens(const coordinator::RequestRecord
 }
 
 Json ChoiceFormatter::FormatFinishReason(const coordinator::RequestRecord& record) const {
-  if (token_count_ < record.answer.size() || !IsComplete(record)) return nullptr;
+  if (token_count_ < record.answer.size() || !record.HasResult()) return nullptr;
   if (record.state == coordinator::RequestState::kLengthReached) return "length";
   return parser_.GetToolCallCount() > 0 ? "tool_calls" : "stop";
 }

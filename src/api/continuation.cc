@@ -24,6 +24,7 @@ std::string EncodeTicket(const ContinuationSigner& signer,
   ticket.set_parameters(sampling::EncodeInferenceParameters(request.spec.parameters));
   ticket.set_api_options(request.spec.api_options);
   ticket.set_cache_partition(request.spec.cache_partition);
+  ticket.set_requires_audit(request.audit.is_required);
   return ticket.SerializeAsString();
 }
 
@@ -109,7 +110,8 @@ Result<Continuation> ParseContinuation(std::string_view body) {
        .parameters = *std::move(parameters),
        .api_options = ticket.api_options(),
        .prompt_model_digest = ReadDigest(ticket.model_digest()),
-       .continued_answer = std::make_shared<coordinator::ContinuedAnswer>(std::move(answer))}};
+       .continued_answer = std::make_shared<coordinator::ContinuedAnswer>(std::move(answer)),
+       .requires_audit = ticket.requires_audit()}};
 }
 
 Status VerifyContinuation(const Continuation& continuation, std::string_view coordinator_ca) {

@@ -103,6 +103,10 @@ void AddRequestMetrics(MetricSet& metrics, const coordinator::StationStatus& sta
   metrics.AddCounter("accepted_requests", "Requests acknowledged.", counters.accepted_requests);
   metrics.AddCounter("rejected_requests", "Requests rejected for a full queue or disk.",
                      counters.rejected_requests);
+  metrics.AddGauge("pending_audits", "Finished answers that wait for their audit.",
+                   status.audits.pending_count);
+  metrics.AddCounter("failed_audits", "Answers of the station that failed their audit.",
+                     status.audits.failed_count);
   metrics.AddCounter("takeovers", "Requests taken over from another owner.", counters.takeovers);
   metrics.AddCounter("store_transactions", "Store transactions.", counters.transactions);
   metrics.AddCounter("failed_store_transactions", "Store transactions with an error or no reply.",

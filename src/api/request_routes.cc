@@ -5,6 +5,7 @@
 
 #include "api/answer_delivery.h"
 #include "api/answer_format.h"
+#include "api/request_source.h"
 #include "api/request_summary.h"
 #include "api/route.h"
 #include "base/parameter_error.h"
@@ -92,7 +93,8 @@ std::string ComputeCachePartition(const net::HttpRequest& request, const std::st
 
 Result<ParsedRequest> ParseRequest(const RouteCall& call, request::ApiDialect dialect,
                                    const text::TextCodec& codec,
-                                   const request::RequestParserOptions& options) {
+                                   const request::RequestParserOptions& options,
+                                   uint32_t coordinator_id) {
   CODEDLM_ASSIGN_OR_RETURN(
       request::CompletionRequest request,
       request::ParseDialectRequest(dialect, call.request.body, codec, options));
@@ -107,7 +109,9 @@ Result<ParsedRequest> ParseRequest(const RouteCall& call, request::ApiDialect di
       .is_bound_to_connection = !request.response.is_streamed &&
                                 net::GetHeader(call.request.headers, "idempotency-key").empty(),
       .is_background = request.is_background || !call.batch_id.empty(),
-      .batch_id = call.batch_id};
+      .batch_id = call.batch_id,
+      .requires_audit = request.requires_audit,
+      .source = MakeRequestSource(call.request.body, options, coordinator_id)};
   SetMinClusterVersion(spec);
   return ParsedRequest{std::move(spec), request.has_flexible_limit};
 }
@@ -208,6 +212,12 @@ class RequestRoutes {
     });
   }
 
+  void GetReceipt(const RouteCall& call) {
+    FindRequest(call, [this, call](const coordinator::SharedRequest& request) {
+      if (!RejectOtherModel(call, *request)) SendReceipt(context_, call, request);
+    });
+  }
+
   void CancelRequest(const RouteCall& call) {
     FindRequest(call, [this, call](const coordinator::SharedRequest& request) {
       context_.log.CancelRequest(
@@ -235,7 +245,8 @@ class RequestRoutes {
     if (!model) SendModelError(job->call, "the coordinator has no model yet");
     if (!model || !job->call.responder->IsWritable()) return {};
     return {.work =
-                [job, model, system_prompt = context_.options.config.system_prompt,
+                [job, model, id = context_.options.config.id,
+                 system_prompt = context_.options.config.system_prompt,
                  defaults = context_.options.config.request_defaults,
                  prefixes = context_.options.config.shared_prefixes](size_t) {
                   job->parsed = ParseRequest(job->call, job->format.dialect, model->codec,
@@ -243,7 +254,8 @@ class RequestRoutes {
                                               .default_seed = DrawSeed(),
                                               .system_prompt = system_prompt,
                                               .request_defaults = defaults,
-                                              .shared_prefixes = prefixes});
+                                              .shared_prefixes = prefixes},
+                                             id);
                   // A refused body may be large, so it is parsed only to find an earlier request.
                   if (job->parsed->IsOk() ||
                       !net::GetHeader(job->call.request.headers, "idempotency-key").empty()) {
@@ -438,6 +450,8 @@ void AddRequestRoutes(ApiContext& context, std::vector<Route>& routes) {
                     [requests](const RouteCall& call) { requests->DescribeRequest(call); }});
   routes.push_back({"GET", "/v1/requests/*/stream", Access::kUser,
                     [requests](const RouteCall& call) { requests->ResumeStream(call); }});
+  routes.push_back({"GET", "/v1/requests/*/receipt", Access::kUser,
+                    [requests](const RouteCall& call) { requests->GetReceipt(call); }});
   routes.push_back({"DELETE", "/v1/requests/*", Access::kUser,
                     [requests](const RouteCall& call) { requests->CancelRequest(call); }});
 }

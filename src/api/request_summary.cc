@@ -27,6 +27,11 @@ std::string_view GetRequestStateName(coordinator::RequestState state) {
   }
 }
 
+std::string_view GetAuditStateName(const coordinator::RequestRecord& request) {
+  constexpr std::array<std::string_view, 4> kNames = {"skipped", "pending", "passed", "failed"};
+  return kNames[static_cast<size_t>(request.GetAuditState())];
+}
+
 Json FormatProgress(const coordinator::RequestProgress& progress) {
   using Phase = coordinator::RequestProgress::Phase;
   if (progress.phase == Phase::kNone) return nullptr;
@@ -46,6 +51,7 @@ Json FormatRequestSummary(const coordinator::ListedRequest& listed) {
           {"created", request.created_unix_seconds},
           {"system_fingerprint", coordinator::FormatModelFingerprint(request.model_digest)},
           {"state", GetRequestStateName(request.state)},
+          {"audit", GetAuditStateName(request)},
           {"reason", FormatOptionalText(request.outcome_reason)},
           {"owner", FormatOptional(request.owner_id)},
           {"is_unread", listed.is_unread},

@@ -11,6 +11,7 @@
 namespace codedlm::api {
 
 std::string_view GetRequestStateName(coordinator::RequestState state);
+std::string_view GetAuditStateName(const coordinator::RequestRecord& request);
 
 // Returns null for Phase::kNone.
 Json FormatProgress(const coordinator::RequestProgress& progress);

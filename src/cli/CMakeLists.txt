@@ -10,9 +10,5 @@ set(libraries
   codedlm_model codedlm_net codedlm_proxy codedlm_reference_stream codedlm_request codedlm_sizing
   codedlm_station codedlm_text)
 target_link_libraries(codedlm PRIVATE ${libraries} CLI11::CLI11)
-# A coordinator's self-check needs a read-only GOT, and the digest of the linked file.
-set(stamp_script ${PROJECT_SOURCE_DIR}/scripts/stamp-program)
-target_link_options(codedlm PRIVATE LINKER:-z,relro,-z,now)
-set_property(TARGET codedlm APPEND PROPERTY LINK_DEPENDS ${stamp_script})
-add_custom_command(TARGET codedlm POST_BUILD COMMAND ${stamp_script} $<TARGET_FILE:codedlm>)
+codedlm_stamp_program(codedlm)
 codedlm_check_includes(codedlm DEPENDS ${libraries})

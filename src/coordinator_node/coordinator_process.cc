@@ -4,6 +4,7 @@
 
 #include "api/api_server.h"
 #include "api/peer_referrals.h"
+#include "api/receipt.h"
 #include "api/status_format.h"
 #include "base/board_monitor.h"
 #include "base/file.h"
@@ -21,6 +22,7 @@
 #include "coordinator_node/node_options.h"
 #include "net/transport_multiplexer.h"
 #include "station/certificates.h"
+#include "station/node_signature.h"
 #include "station/station_directory.h"
 #include "station/transports.h"
 #include "store/etcd_store.h"
@@ -126,7 +128,23 @@ proto::HealthSummary SummarizeOwnStation(const station::CoordinatorConfig& confi
   return summary;
 }
 
-Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode& self_check) {
+Result<coordinator::AuditOptions> MakeAuditOptions(const station::CoordinatorConfig& config,
+                                                   EngineHost& engine, const FleetNode* fleet) {
+  CODEDLM_ASSIGN_OR_RETURN(
+      station::CertifiedKey key,
+      station::ReadCertifiedKey(config.credentials.certificate_file, config.credentials.key_file));
+  return coordinator::AuditOptions{
+      .mode = config.audit,
+      .update_replays = std::bind_front(&EngineHost::UpdateReplays, &engine),
+      .signer = {fleet != nullptr ? fleet->GetStationName() : config.coordinators.front().host,
+                 station::FormatCertificate(*key.certificate)},
+      .sign_digest = [private_key = std::shared_ptr(std::move(key.key))](const Digest& digest) {
+        return station::SignWithKey(*private_key, api::kReceiptPurpose, ViewText(digest));
+      }};
+}
+
+Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode& self_check,
+                         coordinator::ProductFilter filter_products) {
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(config.data_directory));
   CODEDLM_RETURN_IF_ERROR(self_check.RunInitialChecks());
 
@@ -141,7 +159,7 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
   CrashReportFiles crash_reports(control_loop, config.data_directory / "crashes",
                                  {.max_resident_bytes = config.memory_bytes},
                                  [&] { return self_check.IsCodeIntact(); });
-  EngineHost engine(config, control_loop, self_check);
+  EngineHost engine(config, control_loop, self_check, std::move(filter_products));
   CODEDLM_ASSIGN_OR_RETURN(
       const auto store,
       store::EtcdStore::Create(MakeEtcdOptions(config), control_loop,
@@ -159,6 +177,7 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
   log_options.damage = damage;
   log_options.self_check_failures = self_check.GetFailureCounts();
   log_options.crash_reports = &crash_reports;
+  CODEDLM_ASSIGN_OR_RETURN(log_options.audit, MakeAuditOptions(config, engine, fleet.get()));
   const BoardMonitor board({config.data_directory,
                             !net::IsLoopbackHost(config.GetOwnAddress().host),
                             config.memory_bytes});
@@ -202,6 +221,9 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
 
   api::ApiOptions api_options = MakeApiOptions(config, *models, evidence, *store);
   api_options.gate = gate;
+  CODEDLM_ASSIGN_OR_RETURN(const auto authority,
+                           station::ReadCertificate(config.credentials.coordinator_ca_file));
+  api_options.coordinator_authority = station::FormatCertificate(*authority);
   if (fleet) CODEDLM_RETURN_IF_ERROR(fleet->ExtendApiOptions(api_options));
   const PeriodicTimer generation_timer(control_loop, kGenerationSaveInterval, [&] {
     if (log->CheckStoreAccess().IsOk()) store->SaveGenerations(ListCoordinatorGenerations(*log));
@@ -222,9 +244,10 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
 
 }  // namespace
 
-Status RunCoordinator(const station::CoordinatorConfig& config) {
+Status RunCoordinator(const station::CoordinatorConfig& config,
+                      coordinator::ProductFilter filter_products) {
   SelfCheckNode self_check(config);
-  const Status status = ServeUntilStopped(config, self_check);
+  const Status status = ServeUntilStopped(config, self_check, std::move(filter_products));
   return self_check.NeedsRestart() ? self_check.RestartProgram() : status;
 }
 

@@ -24,10 +24,11 @@ struct EngineHost::Instance {
 };
 
 EngineHost::EngineHost(const station::CoordinatorConfig& config, net::AsioEventLoop& control_loop,
-                       SelfCheckNode& self_check)
+                       SelfCheckNode& self_check, coordinator::ProductFilter filter_products)
     : config_(config),
       control_loop_(control_loop),
       self_check_(self_check),
+      filter_products_(std::move(filter_products)),
       status_timer_(control_loop, std::chrono::milliseconds(100), [this] {
         if (!instance_) listener_->OnStatus({.pause_reason = pause_reason_});
       }) {}
@@ -60,6 +61,7 @@ Status EngineHost::StartEngine(coordinator::EngineOptions options) {
       {&instance->cache_directory.emplace(config_.data_directory), &instance->disk_worker},
       {config_.disk_cache_bytes, config_.disk_cache_write_bytes_per_day,
        config_.request_retention}};
+  options.filter_products = filter_products_;
   coordinator::Engine& engine = instance->engine.emplace(
       std::move(options), loop, *instance->devices, *instance->cache_transport, workers);
   instance->bridge.emplace(loop, engine);
@@ -104,6 +106,13 @@ void EngineHost::SetSlotRecords(std::vector<coordinator::SlotRecord> records) {
 void EngineHost::SetLagState(coordinator::LagState state) {
   lag_ = state;
   if (instance_) instance_->bridge->SetLagState(state);
+}
+
+void EngineHost::UpdateReplays(coordinator::ReplayUpdate update) {
+  if (!instance_) return;
+  instance_->loop.PostTask([&engine = *instance_->engine, update = std::move(update)]() mutable {
+    engine.UpdateReplays(std::move(update));
+  });
 }
 
 void EngineHost::SendWitnessRequest(uint64_t request_id, const std::string& record) {

@@ -15,7 +15,7 @@ namespace codedlm::coordinator_node {
 class EngineHost final : public coordinator::Generator {
  public:
   EngineHost(const station::CoordinatorConfig& config, net::AsioEventLoop& control_loop,
-             SelfCheckNode& self_check);
+             SelfCheckNode& self_check, coordinator::ProductFilter filter_products);
   ~EngineHost() override;
 
   // Call before StartEngine. Both are called on either thread, until StopEngine returns.
@@ -29,6 +29,7 @@ class EngineHost final : public coordinator::Generator {
   void SetStandby(std::string request_id, std::optional<uint32_t> coordinator_id) override;
   void SetSlotRecords(std::vector<coordinator::SlotRecord> records) override;
   void SetLagState(coordinator::LagState state) override;
+  void UpdateReplays(coordinator::ReplayUpdate update);
   void SendWitnessRequest(uint64_t request_id, const std::string& record);
 
  private:
@@ -37,6 +38,7 @@ class EngineHost final : public coordinator::Generator {
   const station::CoordinatorConfig& config_;
   net::AsioEventLoop& control_loop_;
   SelfCheckNode& self_check_;
+  coordinator::ProductFilter filter_products_;
   coordinator::GeneratorListener* listener_ = nullptr;
   coordinator::Engine::WitnessHandler on_witness_reply_;
   std::unique_ptr<Instance> instance_;

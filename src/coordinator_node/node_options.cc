@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "api/request_source.h"
 #include "base/file.h"
 #include "base/physical_memory.h"
 #include "base/random.h"
@@ -137,7 +138,13 @@ Result<coordinator::EngineOptions> LoadEngineOptions(const station::CoordinatorC
       .write_evidence = std::bind_front(SaveEvidence, GetEvidenceDirectory(config), config.id),
       .tuning = {.lanes = ChooseLaneTuning(model.GetConfig()),
                  .rounds = {.link_mbit_per_s = config.link_mbit_per_s},
-                 .repair_bytes_per_second = config.repair_bytes_per_second}};
+                 .repair_bytes_per_second = config.repair_bytes_per_second},
+      .tokenize_source = [&config, codec](const coordinator::ReplayJob& job) {
+        return api::TokenizeSource(job, codec,
+                                   {.system_prompt = config.system_prompt,
+                                    .request_defaults = config.request_defaults,
+                                    .shared_prefixes = config.shared_prefixes});
+      }};
 }
 
 store::EtcdOptions MakeEtcdOptions(const station::CoordinatorConfig& config) {

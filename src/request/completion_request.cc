@@ -196,6 +196,7 @@ Result<CompletionRequest> ParseCompletionRequest(std::string_view body,
   CODEDLM_ASSIGN_OR_RETURN(request.parameters,
                            ReadInferenceParameters(reader, codec, is_chat, options.default_seed));
   CODEDLM_ASSIGN_OR_RETURN(request.response, ReadResponseOptions(reader, is_chat));
+  CODEDLM_ASSIGN_OR_RETURN(request.requires_audit, reader.ReadFlag("require_audit"));
   CODEDLM_RETURN_IF_ERROR(ReadPromptAndFormat(reader, codec, options, request));
   bool searches_leading_whitespace = true;
   if (!is_chat) {

@@ -27,6 +27,7 @@ struct CompletionRequest {
   // The members of the body that tell apart the end users of one API key, as a JSON object. Empty
   // if it has none.
   std::string end_user;
+  bool requires_audit = false;
 };
 
 enum class RequestKind {

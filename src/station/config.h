@@ -90,6 +90,7 @@ struct CoordinatorConfig {
   std::chrono::seconds refusal_timeout{120};
   std::chrono::seconds request_retention{24 * 3600};
   std::chrono::seconds board_failure_timeout{600};
+  AuditMode audit = AuditMode::kIdle;
   std::filesystem::path etcd_executable = "etcd";  // A name without a slash is searched in PATH.
 
   // The station belongs to a cooperative if the first of these files exists

@@ -102,6 +102,18 @@ void ReadLimitKeys(TomlReader& reader, CoordinatorConfig& config) {
   ReadSeconds(reader, "board_failure_timeout_seconds", config.board_failure_timeout);
 }
 
+void ReadAuditMode(TomlReader& reader, CoordinatorConfig& config) {
+  constexpr std::array<std::string_view, 3> kNames = {"off", "idle", "required"};  // By AuditMode.
+  std::string name(kNames[static_cast<size_t>(config.audit)]);
+  reader.ReadString("audit", name);
+  const auto* position = std::ranges::find(kNames, name);
+  if (position == kNames.end())
+    return reader.RejectValue("audit", "expected 'idle', 'required' or 'off'");
+  config.audit = static_cast<AuditMode>(position - kNames.begin());
+  if (config.audit == AuditMode::kRequired && config.coordinators.size() < 2)
+    reader.RejectValue("audit", "an audit needs at least 2 coordinators");
+}
+
 // Configurations of the first release may name these tuning keys, which have no effect now.
 constexpr std::array kRemovedCoordinatorKeys = {
     "max_lane_count",          "min_lane_row_count",     "max_mixed_prefill_row_count",
@@ -226,6 +238,7 @@ Result<CoordinatorConfig> ParseCoordinatorConfig(const toml::table& table, const
   reader.ReadInteger("max_hosting_job_count", config.max_hosting_job_count, 0, 1024);
   reader.ReadBoolean("keep_prompts_local", config.keep_prompts_local);
   config.coordinators = ReadCoordinatorAddresses(reader);
+  ReadAuditMode(reader, config);
   if (config.id >= config.coordinators.size()) {
     reader.RejectValue("id", fmt::format("expected a value below {}, the number of coordinators",
                                          config.coordinators.size()));

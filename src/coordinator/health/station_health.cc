@@ -22,6 +22,7 @@ constexpr Duration kSlowRoundTrip = std::chrono::milliseconds(20);
 constexpr int kSlowRoundTripRatio = 4;
 constexpr std::chrono::seconds kCertificateWarningPeriod = std::chrono::days(30);
 constexpr Duration kMaxWitnessSilence = std::chrono::seconds(3);
+constexpr std::chrono::minutes kMaxAuditWait(30);
 
 // Appends the reasons that concern one node.
 class NodeReasons {
@@ -80,7 +81,9 @@ void CheckBoardReadings(const BoardReadings& board, const NodeReasons& node) {
 }
 
 void CheckCoordinatorState(const CoordinatorReport& report, const NodeReasons& node) {
-  if (report.state == CoordinatorState::kUnavailable) {
+  if (report.is_quarantined && report.state == CoordinatorState::kImpaired) {
+    node.AddReason("coordinator_quarantined", "gets no work; " + report.reason);
+  } else if (report.state == CoordinatorState::kUnavailable) {
     node.AddReason("node_down", report.self_check_failure_count == 0
                                     ? "is down or unreachable"
                                     : "is down or unreachable, and has failed a self-check before");
@@ -274,6 +277,20 @@ void CheckClusterVersion(const StationStatus& status, StationHealth& health) {
       {"maintenance", "", "requests with a format or tools wait until the upgrade is finished"});
 }
 
+void CheckAudits(const AuditSummary& audits, StationHealth& health) {
+  if (audits.longest_wait >= kMaxAuditWait) {
+    health.reasons.push_back(
+        {"audit_backlog", "",
+         fmt::format("{} answers wait for their audit, some for more than {} minutes",
+                     audits.pending_count, kMaxAuditWait.count())});
+  }
+  if (audits.is_cache_separated) {
+    health.reasons.push_back({"audit_failed", "",
+                              "an answer of several coordinators failed its audit, so they share "
+                              "no cache until the faulty one is known"});
+  }
+}
+
 void CheckCode(const StationStatus& status, const coding::Code& code, StationHealth& health) {
   const uint32_t count = GetDataShardCount(status, code);
   if (status.maintenance.is_reencoding) {
@@ -321,6 +338,7 @@ StationHealth AssessHealth(const StationStatus& status, const coding::Code& code
   }
   CheckClusterVersion(status, health);
   CheckCode(status, code, health);
+  CheckAudits(status.audits, health);
   CheckNodes(status, station_reason, health);
   if (!health.reasons.empty()) {
     health.level = is_paused ? HealthLevel::kPaused : HealthLevel::kDegraded;

@@ -12,4 +12,7 @@ inline constexpr uint32_t kDefaultMaxJobsPerOwner = 32;
 inline constexpr uint32_t kDefaultMinLocalJobCount = 1;
 inline constexpr uint32_t kDefaultMaxHostingJobCount = 16;
 
+// When answers are audited: not unless a request asks for it, in idle time, or before streaming.
+enum class AuditMode { kOff, kIdle, kRequired };
+
 }  // namespace codedlm::station

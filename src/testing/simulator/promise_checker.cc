@@ -47,9 +47,22 @@ PromiseChecker::PromiseChecker(const Scheduler& scheduler, TimePoint start_time,
     : scheduler_(scheduler),
       start_time_(start_time),
       profile_(scenario.profile),
+      has_miscomputation_(scenario.miscomputation.has_value()),
+      may_stream_wrong_tokens_(has_miscomputation_ &&
+                               scenario.audit_mode != station::AuditMode::kRequired),
       shared_prefix_(scenario.shared_prefix),
       model_(model) {
   for (ExpectedRequest& request : expected) AddRequest(std::move(request));
+}
+
+const ExpectedRequest& PromiseChecker::FindExpectedRequest(
+    const coordinator::RequestSpec& spec) const {
+  const auto request = std::ranges::find_if(requests_, [&](const RequestHistory& candidate) {
+    return candidate.expected.spec.parameters == spec.parameters &&
+           candidate.expected.spec.prompt == spec.prompt;
+  });
+  CODEDLM_CHECK(request != requests_.end());
+  return request->expected;
 }
 
 size_t PromiseChecker::AddRequest(ExpectedRequest expected) {
@@ -84,8 +97,8 @@ void PromiseChecker::CheckStreamedTokens(size_t index, size_t offset,
       }
     } else if (request.outcome) {
       ReportViolation("P2", fmt::format("request {} got token {} after its end", index, offset));
-    } else if (offset >= request.expected.answer.size() ||
-               token != request.expected.answer[offset]) {
+    } else if (!may_stream_wrong_tokens_ && (offset >= request.expected.answer.size() ||
+                                             token != request.expected.answer[offset])) {
       ReportViolation("P1", fmt::format("token {} of request {} is wrong", offset, index));
     } else {
       request.exposed_tokens.push_back(token);
@@ -99,6 +112,12 @@ void PromiseChecker::CheckRecord(size_t index, const coordinator::RequestRecord&
   if (record.IsFinished()) CheckOutcome(index, record);
 }
 
+// A quarantine leaves no spare auditor, so any further fault can end a required audit.
+bool PromiseChecker::IsLeftToAuditChecker(const coordinator::RequestRecord& record) const {
+  return (has_miscomputation_ && !record.audit.reason.empty()) ||
+         (may_stream_wrong_tokens_ && record.HasResult());
+}
+
 void PromiseChecker::CheckOutcome(size_t index, const coordinator::RequestRecord& record) {
   RequestHistory& request = requests_[index];
   if (record.answer.size() < request.exposed_tokens.size()) {
@@ -109,6 +128,7 @@ void PromiseChecker::CheckOutcome(size_t index, const coordinator::RequestRecord
     ReportViolation("P3", fmt::format("the outcome of request {} changed", index));
   }
   request.outcome = record.state;
+  if (IsLeftToAuditChecker(record)) return;
 
   if (record.state == coordinator::RequestState::kCancelled) {
     if (!request.may_be_cancelled) {
@@ -165,6 +185,8 @@ void PromiseChecker::CheckGeneratedToken(uint32_t coordinator_id,
                                          QuorumAuditor& auditor) {
   JobHistory& job = jobs_.at({coordinator_id, token.request_id});
   const ExpectedRequest& expected = requests_[job.request_index].expected;
+  requests_[job.request_index].is_waiting_for_turn = false;
+  if (has_miscomputation_) return;
   if (token.answer_index >= expected.answer.size() ||
       token.token != expected.answer[token.answer_index]) {
     ReportViolation("P1", fmt::format("coordinator {} generated a wrong token {} for request {}",
@@ -174,7 +196,6 @@ void PromiseChecker::CheckGeneratedToken(uint32_t coordinator_id,
                                       "quorum of correct shares of the reference's input",
                                       coordinator_id, token.answer_index, job.request_index));
   }
-  requests_[job.request_index].is_waiting_for_turn = false;
   if (token.answer_index == 0)
     CheckCacheIsolation(job.request_index, token.cached_prompt_token_count);
   const Duration gap = scheduler_.GetTime() - job.token_time.value_or(scheduler_.GetTime());
@@ -247,7 +268,11 @@ void PromiseChecker::CheckEvidence(const coding::Evidence& evidence, bool has_de
   const std::string summary = coding::SummarizeEvidence(evidence);
   if (!has_device_lied) ReportViolation("P5", "an honest device is accused: " + summary);
   const Status verdict = coding::VerifyEvidence(evidence, model_).GetStatus();
-  if (!verdict.IsOk()) ReportViolation("P5", verdict.AddContext(summary).GetMessage());
+  // The offline check computes the right cache blocks, which a liar may never have been given.
+  const bool may_have_wrong_blocks =
+      has_miscomputation_ && std::holds_alternative<coding::CacheRoundDescription>(evidence.round);
+  if (!verdict.IsOk() && !may_have_wrong_blocks)
+    ReportViolation("P5", verdict.AddContext(summary).GetMessage());
   accused_devices_.emplace(evidence.accused_slot, evidence.accused_generation);
 }
 

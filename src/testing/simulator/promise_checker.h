@@ -48,10 +48,11 @@ class PromiseChecker {
   const ExpectedRequest& GetExpectedRequest(size_t index) const {
     return requests_[index].expected;
   }
+  const ExpectedRequest& FindExpectedRequest(const coordinator::RequestSpec& spec) const;
   // Returns the index of a request that is added after the scenario's.
   size_t AddRequest(ExpectedRequest expected);
 
-  // `promise` is "P1" to "P6", "isolation" or "liveness".
+  // `promise` is "P1" to "P6", "isolation", "audit" or "liveness".
   void ReportViolation(std::string_view promise, std::string_view description);
   // Empty if there is none.
   const std::string& GetViolation() const { return violation_; }
@@ -114,12 +115,15 @@ class PromiseChecker {
     std::optional<TimePoint> token_time;
   };
 
+  bool IsLeftToAuditChecker(const coordinator::RequestRecord& record) const;
   void CheckOutcome(size_t index, const coordinator::RequestRecord& record);
   void CheckCacheIsolation(size_t index, uint32_t cached_token_count);
 
   const Scheduler& scheduler_;
   const TimePoint start_time_;
   const Profile profile_;
+  const bool has_miscomputation_;
+  const bool may_stream_wrong_tokens_;  // AuditChecker then requires that they are flagged.
   const std::vector<TokenId> shared_prefix_;
   const model::Model& model_;
   std::vector<RequestHistory> requests_;

@@ -177,6 +177,22 @@ Scenario GenerateDiskCacheScenario(uint64_t seed) {
   return scenario;
 }
 
+void AddAudits(ScenarioRandom& random, Scenario& scenario) {
+  // That profile forbids the token gaps and the recomputations of a quarantine.
+  if (scenario.profile == Profile::kDeviceFaults) scenario.profile = Profile::kWithinBudget;
+  scenario.has_shared_cache_memory = false;  // It leaves no room for a replay.
+  scenario.audit_mode = random.DrawChoice(
+      {station::AuditMode::kIdle, station::AuditMode::kIdle, station::AuditMode::kRequired});
+  scenario.miscomputation = random.DrawChoice<std::optional<Miscomputation>>(
+      {std::nullopt, Miscomputation::kAlways, Miscomputation::kRare, Miscomputation::kCacheBlocks});
+  scenario.miscomputing_id = random.DrawBelow(kSimulatedCoordinatorCount);
+  // The later requests interrupt audits, and meet their verdicts.
+  for (PlannedRequest& request : scenario.requests)
+    request.submit_time += random.DrawTime(random.DrawChoice<Duration>({1ms, 2 * kActivePeriod}));
+  if (random.DrawBoolean(0.3)) AddBitFlips(scenario.requests, random, scenario.faults);
+  if (random.DrawBoolean(0.1)) AddCodeDamage(scenario.requests, random, scenario.faults);
+}
+
 double ConvertToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
@@ -259,6 +275,7 @@ Scenario GenerateScenario(uint64_t seed) {
     AddBitFlips(scenario.requests, random, scenario.faults);
     if (seed >= kFirstCodeDamageSeed) AddCodeDamage(scenario.requests, random, scenario.faults);
   }
+  if (seed >= kFirstAuditSeed && seed < kFirstSickCoordinatorSeed) AddAudits(random, scenario);
   DrawUsers(random, scenario);
   return scenario;
 }
@@ -284,6 +301,11 @@ std::string DescribeScenario(const Scenario& scenario) {
     text +=
         fmt::format("  with disk caches of {} bytes, {} bytes a day, for {} s\n",
                     limits->capacity_bytes, limits->write_bytes_per_day, limits->retention / 1s);
+  }
+  if (scenario.audit_mode == station::AuditMode::kRequired) text += "  audits are required\n";
+  if (scenario.miscomputation) {
+    text += fmt::format("  c{} miscomputes: {}\n", scenario.miscomputing_id,
+                        kMiscomputationNames[static_cast<size_t>(*scenario.miscomputation)]);
   }
   if (scenario.board_failure_timeout) {
     text += fmt::format("  board failure timeout {} s, {} spares\n",

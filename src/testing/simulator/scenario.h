@@ -8,8 +8,10 @@
 
 #include "coding/code.h"
 #include "coordinator/engine/engine.h"
+#include "station/defaults/config_defaults.h"
 #include "testing/fakes/simulated_network.h"
 #include "testing/fakes/simulated_store.h"
+#include "testing/faulty_coordinator/miscomputation.h"
 #include "testing/faulty_device/fault_config.h"
 
 // Everything that one seed decides before the simulation starts.
@@ -144,8 +146,15 @@ struct Scenario {
   std::optional<disk_cache::Limits> disk_cache_limits;  // Without them, no node has a disk cache.
   uint32_t spare_count = 0;
   bool is_last_spare_secured = false;
+  station::AuditMode audit_mode = station::AuditMode::kOff;
+  // Of one coordinator, from its start on. The final healing does not end it.
+  std::optional<Miscomputation> miscomputation;
+  uint32_t miscomputing_id = 0;
 };
 
+// From this seed until the next range, answers are audited, and three in four scenarios have a
+// coordinator that miscomputes.
+inline constexpr uint64_t kFirstAuditSeed = 4'000'000'000;
 // From this seed until kFirstBitFlipSeed, the profile is kSickCoordinator.
 inline constexpr uint64_t kFirstSickCoordinatorSeed = 5'000'000'000;
 // From this seed on, a scenario also has bit flips in the coordinators' memory.

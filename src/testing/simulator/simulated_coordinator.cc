@@ -86,6 +86,11 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
       options.self_check = {process.self_check_.MakeGate(loop),
                             process.self_check_.MakeGate(loop, /*is_urgent=*/true),
                             process.failures_};
+      if (const Scenario& scenario = process.environment_.scenario;
+          scenario.miscomputation && scenario.miscomputing_id == process.machine_.id_) {
+        options.filter_products = MakeMiscomputingFilter(
+            *scenario.miscomputation, process.environment_.scheduler.GetRandom().DrawBits());
+      }
       return options;
     }
 
@@ -118,7 +123,19 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
     return environment_.network.CreateTransport(loop, {group, peer_group, {machine_.id_}});
   }
 
-  coordinator::RequestLogOptions MakeLogOptions() const {
+  coordinator::AuditOptions MakeAuditOptions() {
+    if (environment_.scenario.audit_mode == station::AuditMode::kOff) return {};
+    return {.mode = environment_.scenario.audit_mode,
+            .update_replays =
+                [this](const coordinator::ReplayUpdate& update) {
+                  machine_.engine_loop_.PostTask([this, update] {
+                    if (instance_) instance_->engine.UpdateReplays(update);
+                  });
+                },
+            .idle_delay = std::chrono::milliseconds(200)};
+  }
+
+  coordinator::RequestLogOptions MakeLogOptions() {
     const coordinator::EngineOptions& engine_options = instance_->setup.options;
     return {.coordinator_id = machine_.id_,
             .coordinator_count = kSimulatedCoordinatorCount,
@@ -129,6 +146,8 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
             .capacity = coordinator::GetCacheCapacity(engine_options.memory_plan),
             .namer = coordinator::BlockNamer(engine_options.shared_prefixes),
             .damage = damage_,
+            .self_check_failures = failures_,
+            .audit = MakeAuditOptions(),
             .max_jobs_per_owner = environment_.max_jobs_per_owner,
             .refusal_timeout = environment_.refusal_timeout,
             .max_prefill_token_time = kSimulatedPrefillTokenTime};

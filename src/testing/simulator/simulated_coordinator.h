@@ -34,6 +34,7 @@ struct CoordinatorEnvironment {
   uint32_t max_jobs_per_owner = 0;
   Duration refusal_timeout{};
   Duration max_task_delay{};
+  const Scenario& scenario;
 };
 
 // A machine that runs the production Engine, RequestLog and RemediationController on two loops, as

@@ -108,7 +108,8 @@ CoordinatorEnvironment SimulatedStation::MakeEnvironment() {
           .can_reencode = scenario_.board_failure_timeout.has_value(),
           .max_jobs_per_owner = scenario_.max_jobs_per_owner,
           .refusal_timeout = scenario_.refusal_timeout,
-          .max_task_delay = scenario_.max_task_delay};
+          .max_task_delay = scenario_.max_task_delay,
+          .scenario = scenario_};
 }
 
 const EngineSetup& SimulatedStation::GetEngineSetup(uint32_t data_shard_count) {

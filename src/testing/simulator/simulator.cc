@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "model/default_precision.h"
+#include "testing/simulator/audit_checker.h"
 #include "testing/simulator/fault_schedule.h"
 #include "testing/simulator/simulated_client.h"
 
@@ -124,6 +125,7 @@ class Simulation {
     station_.GetCoordinator(inspected_id_).PostCall([this](SimulatedCoordinator::Api& api) {
       const coordinator::StationStatus status = api.log.GetStationStatus();
       checker_.CheckExclusions(status);
+      audit_checker_.InspectReplica(api.log);
       is_pause_reported_ = !status.pause_reason.empty();
       RecordRemediation(status, api.log.GetAdmissions());
       station_.InstallSpares(api.log.GetAdmissions());
@@ -243,6 +245,10 @@ class Simulation {
               ClientKind::kNormal, {});
     RequireWithin(kCompletionTimeout, "liveness", "a new request did not finish",
                   [&] { return AreClientsFinished(); });
+    RequireWithin(kCompletionTimeout, "audit", "audits or corrections did not finish", [&] {
+      return scenario_.audit_mode == station::AuditMode::kOff ||
+             audit_checker_.IsSettled(clients_.size());
+    });
     RequireWithin(kCompletionTimeout, "liveness", "engines did not release finished jobs",
                   [&] { return station_.AreAllEnginesIdle(); });
   }
@@ -265,7 +271,7 @@ class Simulation {
     RequireWithin(kCompletionTimeout, "liveness", "a replica did not catch up",
                   [&] { return *pending_count == 0; });
     for (uint32_t id = 0; id < kSimulatedCoordinatorCount; ++id) {
-      if (scenario_.seed < kFirstBitFlipSeed &&
+      if (scenario_.seed < kFirstBitFlipSeed && scenario_.audit_mode == station::AuditMode::kOff &&
           station_.GetCoordinator(id).GetEngineStatus().damage_counts != DamageCounts{}) {
         checker_.ReportViolation("liveness", "intact memory was reported as damaged");
       }
@@ -329,6 +335,7 @@ class Simulation {
   EventCounts CountEvents() const {
     EventCounts counts = engine_counts_;
     counts.insert(remediation_counts_.begin(), remediation_counts_.end());
+    counts.insert(audit_checker_.GetCounts().begin(), audit_checker_.GetCounts().end());
     for (const SimulatedClient& client : clients_) {
       const std::optional<coordinator::RequestState> outcome =
           checker_.GetOutcome(client.GetRequestIndex());
@@ -358,6 +365,7 @@ class Simulation {
   Scheduler scheduler_;
   const TimePoint start_time_;
   PromiseChecker checker_;
+  AuditChecker audit_checker_{scenario_, checker_};
   std::deque<SimulatedClient> clients_;
   SimulatedStation station_;
   uint32_t inspected_id_ = 0;

@@ -182,6 +182,13 @@ TEST_F(SimulatorTest, RemediationLosesNothingUnderAnyOtherFault) {
                    "merged rounds"});
 }
 
+TEST_F(SimulatorTest, AuditsFlagEveryWrongAnswerAndBlameNoHonestCoordinator) {
+  std::vector<uint64_t> seeds(std::max<uint64_t>(kSeedsPerProfile, 30));
+  std::iota(seeds.begin(), seeds.end(), kFirstAuditSeed);
+  RunSeeds(seeds, {"passed audits", "failed audits", "passed corrections", "quarantines",
+                   "separated caches"});
+}
+
 TEST_F(SimulatorTest, SeedsReplayExactly) {
   const Simulator other_simulator;
   std::set<uint64_t> trace_hashes;

@@ -54,6 +54,20 @@ proto::HeartbeatCapacity EncodeCapacity(const RequestLogOptions& options,
   return message;
 }
 
+// Returns an empty string unless the coordinator is in quarantine.
+std::string DescribeQuarantine(const StationState& state, uint32_t id) {
+  if (!state.IsQuarantined(id)) return {};
+  return "it is in quarantine: " + state.GetAuditLedger().standings.at(id).fault_reason;
+}
+
+// The store decides this, whatever the coordinator reports.
+void MarkQuarantine(const std::string& reason, CoordinatorReport& report) {
+  report.is_quarantined = !reason.empty();
+  if (reason.empty() || report.state <= CoordinatorState::kRecovering) return;
+  report.state = CoordinatorState::kImpaired;
+  report.reason = report.generator.impairment_reason = reason;
+}
+
 void ReadPlanningFields(const proto::Heartbeat& heartbeat, CoordinatorView& view) {
   view.can_assign = heartbeat.can_assign() && !heartbeat.is_assignment_blocked();
   view.mask_version = heartbeat.mask_version();
@@ -129,6 +143,10 @@ bool CoordinatorMonitor::IsAssigner() const {
 }
 
 Status CoordinatorMonitor::CheckStreamsAllowed() const {
+  if (const std::string reason = DescribeQuarantine(mirror_.GetState(), options_.coordinator_id);
+      !reason.empty()) {
+    return MakeError(StatusCode::kUnavailable, "this coordinator takes no requests; {}", reason);
+  }
   if (!demotion_.ClosesStreams()) return {};
   return {StatusCode::kUnavailable, DescribeDemotion(demotion_)};
 }
@@ -183,6 +201,8 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
   if (demotion_.ClosesStreams() && !heartbeat.store_error().empty())
     heartbeat.mutable_store_error()->insert(0, DescribeDemotion(demotion_) + "; ");
   if (is_drained_) heartbeat.mutable_generator()->set_impairment_reason(kDrainedReason);
+  if (mirror_.GetState().IsQuarantined(options_.coordinator_id))
+    heartbeat.mutable_generator()->set_impairment_reason("it is in quarantine");
   const bool defers_assignment = !heartbeat.generator().impairment_reason().empty() &&
                                  std::ranges::any_of(views_, [](const auto& view) {
                                    return view.can_assign && view.IsReady();
@@ -253,6 +273,7 @@ void CoordinatorMonitor::UpdateViews() {
 void CoordinatorMonitor::UpdateView(uint32_t id, CoordinatorReport report) {
   const TimePoint time = loop_.GetTime();
   Peer& peer = peers_[id];
+  MarkQuarantine(DescribeQuarantine(mirror_.GetState(), id), report);
   CoordinatorView view{.report = std::move(report)};
   if (peer.heartbeat_time) view.report.silence_time = time - *peer.heartbeat_time;
   if (view.IsAlive()) ReadPlanningFields(peer.heartbeat, view);

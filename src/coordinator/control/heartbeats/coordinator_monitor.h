@@ -39,7 +39,7 @@ class CoordinatorMonitor final : public TransportHandler {
   bool IsAssigner() const;
   // This coordinator's own, as of the last heartbeat sent.
   const Demotion& GetDemotion() const { return demotion_; }
-  // Returns kUnavailable while the demotion closes this coordinator's streams.
+  // Returns kUnavailable while a demotion or a quarantine closes this coordinator's streams.
   Status CheckStreamsAllowed() const;
 
   void OnConnected(const PeerIdentity& peer) override;

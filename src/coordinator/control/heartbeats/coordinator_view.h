@@ -22,7 +22,8 @@ struct CoordinatorView {
     return parameters.grammar.empty() || parameters.mask_version == mask_version;
   }
   bool CanRun(const RequestRecord& request) const {
-    return HasModel(request.model_digest) && HasRulesFor(request.spec.parameters) &&
+    return HasModel(request.model_digest) && !report.is_quarantined &&
+           HasRulesFor(request.spec.parameters) &&
            request.GetMaxTotalTokenCount() <= capacity.max_request_token_count;
   }
   bool HasReader(uint32_t request_hash) const {

@@ -52,7 +52,13 @@ Mutation MakeCrashClearance(const std::string& request_id, const CrashRecord& ch
 }  // namespace
 
 void CrashLedger::SetRunningRequests(const std::vector<std::string>& request_ids) {
+  has_running_requests_ = !request_ids.empty();
   if (options_.crash_reports != nullptr) options_.crash_reports->SetRunningRequests(request_ids);
+}
+
+void CrashLedger::SetRunningReplays(const std::vector<std::string>& request_ids) {
+  if (options_.crash_reports != nullptr && !has_running_requests_)
+    options_.crash_reports->SetRunningRequests(request_ids);
 }
 
 bool CrashLedger::HasUncommittedCrash(const RequestEntry& entry) const {

@@ -16,6 +16,8 @@ class CrashLedger {
       : options_(options), mirror_(mirror), writes_(writes) {}
 
   void SetRunningRequests(const std::vector<std::string>& request_ids);
+  // A crash report names these only while no request runs.
+  void SetRunningReplays(const std::vector<std::string>& request_ids);
   // Whether a report names the request, and its record lacks that crash. Such a request must not
   // run here, or it could crash this coordinator without limit.
   bool HasUncommittedCrash(const RequestEntry& entry) const;
@@ -28,6 +30,7 @@ class CrashLedger {
   const RequestLogOptions& options_;
   Mirror& mirror_;
   WriteQueue& writes_;
+  bool has_running_requests_ = false;
 };
 
 }  // namespace codedlm::coordinator

@@ -152,7 +152,8 @@ void JobRunner::StartJob(const RequestEntry& entry) {
                       .output = {.answer = request.answer,
                                  .logprobs = request.logprobs,
                                  .cached_prompt_token_count = request.cached_prompt_token_count,
-                                 .station_names = request.station_names}});
+                                 .station_names = request.station_names,
+                                 .producer_indexes = request.producer_indexes}});
   PublishRunningRequests();
   InferenceJob job{.request_id = request.id,
                    .tokens = spec.prompt,
@@ -183,6 +184,12 @@ void JobRunner::OnTokens(const std::vector<GeneratedToken>& tokens) {
 void JobRunner::AppendToken(Job& job, const GeneratedToken& token) {
   job.output_copies.ApplyChange(job.output, [&](Output& output) {
     if (output.answer.empty()) output.cached_prompt_token_count = token.cached_prompt_token_count;
+    for (uint32_t id = 0; id < options_.coordinator_count; ++id) {
+      if ((token.producer_mask >> id & 1) != 0)
+        output.producer_indexes.emplace(id, token.answer_index);
+    }
+    if (token.producer_mask == 0)
+      output.producer_indexes.emplace(kExternalProducerId, token.answer_index);
     output.answer.push_back(token.token);
     if (!token.station_name.empty()) {
       std::erase(output.station_names, token.station_name);
@@ -245,7 +252,8 @@ void JobRunner::PlanJobCommit(Job& job, store::Transaction& transaction) const {
        count < kMaxTokenRecordsPerCommit && token_index < job.output.answer.size(); ++count) {
     transaction.puts.push_back(
         EncodeTokenRecord(*entry.record, job.output.answer, job.output.logprobs, token_index,
-                          job.output.cached_prompt_token_count, job.output.station_names));
+                          job.output.cached_prompt_token_count, job.output.station_names,
+                          job.output.producer_indexes));
     token_index = RoundUp(token_index + 1, GetTokensPerRecord(*entry.record));
   }
   if (job.output.outcome && token_index >= job.output.answer.size()) {

@@ -37,6 +37,7 @@ class JobRunner {
     std::string outcome_reason;
     uint32_t cached_prompt_token_count = 0;
     std::vector<std::string> station_names;
+    ProducerIndexes producer_indexes;
   };
   struct Job {
     // Whether its first or its last token awaits a commit.

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "coordinator/control/audit/auditor.h"
 #include "coordinator/control/heartbeats/coordinator_monitor.h"
 #include "coordinator/control/log/cluster_upgrader.h"
 #include "coordinator/control/log/drain_timer.h"
@@ -83,6 +84,8 @@ class ReplicatedRequestLog final : public RequestLog {
     if (peers_.IsDrained()) {
       return PostResult(std::move(on_done), Status(StatusCode::kUnavailable, kDrainedReason));
     }
+    const Result<AuditRecord> audit = MakeInitialAudit(options_, spec);
+    if (!audit.IsOk()) return PostResult(std::move(on_done), audit.GetStatus());
     const Digest model_digest = spec.prompt_model_digest.value_or(options_.model_digest);
     const std::shared_ptr<const ContinuedAnswer> continued = spec.continued_answer;
     const std::string id = MakeSubmissionId(spec, idempotency_key);
@@ -91,7 +94,8 @@ class ReplicatedRequestLog final : public RequestLog {
         .id = idempotency_key.empty() ? id : MakeRequestId(),
         .spec = std::move(spec),
         .model_digest = model_digest,
-        .created_unix_seconds = continued ? continued->created_unix_seconds : GetUnixSeconds()});
+        .created_unix_seconds = continued ? continued->created_unix_seconds : GetUnixSeconds(),
+        .audit = *audit});
     Mutation submission = MakeSubmission(*request, id);
     RequireSameApiKey(mirror_.GetState(), request->spec.user, submission);
     const Status admission = CheckAdmission(*request);
@@ -115,8 +119,9 @@ class ReplicatedRequestLog final : public RequestLog {
 
   void GetRequest(std::string id, RequestCallback on_done) override {
     const RequestEntry* entry = mirror_.IsLoaded() ? mirror_.GetState().FindRequest(id) : nullptr;
-    if (entry != nullptr && entry->record->IsFinished() && mirror_.VerifyRequest(*entry)) {
-      return PostResult(std::move(on_done), SharedRequest(entry->record));
+    if (entry != nullptr && entry->record->IsFinished() && !entry->IsWithheld() &&
+        mirror_.VerifyRequest(*entry)) {
+      return PostResult(std::move(on_done), SharedRequest(entry->GetVisibleRecord()));
     }
     if (entry != nullptr) subscriptions_.RecordRead(id);
     SynchronizeMirror(MakeRequestReply(std::move(id), std::move(on_done)));
@@ -153,12 +158,13 @@ class ReplicatedRequestLog final : public RequestLog {
     std::vector<ListedRequest> requests;
     for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
       const RequestRecord& request = *entry->record;
-      requests.push_back({entry->record, GetProgress(request), readers_.IsUnread(request.id)});
+      requests.push_back(
+          {entry->GetVisibleRecord(), GetProgress(request), readers_.IsUnread(request.id)});
     }
     const StationState::RequestOrder& finished = mirror_.GetState().GetFinishedRequests();
     for (auto position = finished.rbegin(); position != finished.rend(); ++position) {
-      requests.push_back(
-          {.request = position->second->record, .is_unread = position->second->AwaitsDelivery()});
+      requests.push_back({.request = position->second->GetVisibleRecord(),
+                          .is_unread = position->second->AwaitsDelivery()});
     }
     return requests;
   }
@@ -223,6 +229,8 @@ class ReplicatedRequestLog final : public RequestLog {
     return mirror_.GetState().GetAdmissions();
   }
 
+  const AuditLedger& GetAuditLedger() const override { return mirror_.GetState().GetAuditLedger(); }
+
   void UpdateNodeRecord(NodeKey node, NodeRecordUpdate update, StatusCallback on_done) override {
     CommitUnprotectedMutation(MakeNodeUpdate(node, std::move(update)), std::move(on_done));
   }
@@ -260,6 +268,7 @@ class ReplicatedRequestLog final : public RequestLog {
   StationStatus GetStationStatus() const override {
     StationStatus status = BuildStationStatus(options_, mirror_.GetState(), peers_.GetViews());
     status.counters = counters_;
+    status.audits = auditor_.GetSummary();
     status.space_error = store_.CheckFreeSpace().GetMessage();
     status.write_error = store_.CheckCommits().GetMessage();
     if (status.write_error.empty()) status.write_error = store_.CheckProtection().GetMessage();
@@ -336,11 +345,13 @@ class ReplicatedRequestLog final : public RequestLog {
     peers_.SendHeartbeats();
     const Demotion& demotion = peers_.GetDemotion();
     mirror_.SetCutOff(demotion.is_cut_off);
-    const LagState lag{.is_demoted = demotion.cause.has_value(),
+    const LagState lag{.is_demoted = demotion.cause.has_value() ||
+                                     mirror_.GetState().IsQuarantined(options_.coordinator_id),
                        .are_commits_delayed = mirror_.GetConfirmationDelay() >= kHeartbeatInterval};
     if (std::exchange(lag_, lag) != lag) generator_.SetLagState(lag);
     upgrader_.RunTick();
     assigner_.RunTick();
+    auditor_.RunTick();
     padder_.RunTick(peers_.IsAssigner());
     progress_.InvalidateQueue();
     writes_.RunMutations();
@@ -372,6 +383,12 @@ class ReplicatedRequestLog final : public RequestLog {
   }
 
   void OnMirrorChanged(const ChangeSummary& summary, bool is_reload) {
+    // The views must show a quarantine before the assigner sees the correction that comes with it.
+    if (const uint32_t mask = mirror_.GetState().GetQuarantinedMask();
+        std::exchange(quarantined_mask_, mask) != mask) {
+      peers_.SendHeartbeats();
+    }
+    auditor_.OnMirrorChanged(summary, is_reload);
     if (is_reload || summary.has_slot_changes) {
       generator_.SetSlotRecords(mirror_.GetState().GetSlotRecords(options_.device_count));
     }
@@ -521,7 +538,7 @@ class ReplicatedRequestLog final : public RequestLog {
       const RequestEntry* entry = mirror_.GetState().FindRequest(id);
       if (entry == nullptr) return on_done(MakeUnknownRequestError(id));
       if (!mirror_.VerifyRequest(*entry)) return SynchronizeMirror(MakeRequestReply(id, on_done));
-      on_done(SharedRequest(entry->record));
+      on_done(SharedRequest(entry->GetVisibleRecord()));
     };
   }
 
@@ -540,7 +557,8 @@ class ReplicatedRequestLog final : public RequestLog {
   store::KeyValueStore& store_;
   Generator& generator_;
   LogCounters counters_;
-  LagState lag_;  // As `generator_` knows it.
+  LagState lag_;                   // As `generator_` knows it.
+  uint32_t quarantined_mask_ = 0;  // As `peers_` knows it.
   uint64_t generated_id_count_ = 0;
   PendingSubmissions pending_submissions_;
   store::Revision loaded_revision_ = 0;                // Of the mirror, after its last load.
@@ -556,6 +574,13 @@ class ReplicatedRequestLog final : public RequestLog {
   ClusterUpgrader upgrader_;
   RaftLogPadder padder_{store_};
   CrashLedger crashes_{options_, mirror_, writes_};
+  Auditor auditor_{options_,
+                   loop_,
+                   store_,
+                   mirror_,
+                   peers_,
+                   counters_,
+                   std::bind_front(&CrashLedger::SetRunningReplays, &crashes_)};
   JobRunner jobs_;
   ReaderTracker readers_;
   Assigner assigner_;

@@ -116,6 +116,8 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
   // Reads the mirror, which may lag. The order is arbitrary.
   virtual const std::vector<AdmissionRecord>& GetAdmissions() const = 0;
 
+  virtual const AuditLedger& GetAuditLedger() const = 0;  // Reads the mirror, which may lag.
+
   // Succeeds once the change is committed. It is not protected against a rollback, so it needs no
   // device, and each record must have another source from which it is written again.
   virtual void UpdateNodeRecord(NodeKey node, NodeRecordUpdate update, StatusCallback on_done) = 0;

@@ -66,6 +66,21 @@ std::vector<PeerStationReport> MergePeerReports(std::span<const CoordinatorView>
   return reports;
 }
 
+// The purges of audits raise the same count.
+uint32_t CountSelfCheckFailures(const RequestLogOptions& options, const StationState& state,
+                                uint32_t id) {
+  const uint32_t count = options.self_check_failures->GetCount(id);
+  const auto& standings = state.GetAuditLedger().standings;
+  return count - std::min(count, standings.contains(id) ? standings.at(id).purge_count : 0);
+}
+
+// A change of the model waits for their audits too.
+void CountWithheldAnswers(const StationState& state, StationStatus& status) {
+  for (const auto& [order, entry] : state.GetWithheldRequests()) {
+    if (entry->record->IsFinished()) ++status.active_request_counts[entry->record->model_digest];
+  }
+}
+
 }  // namespace
 
 StationStatus BuildStationStatus(const RequestLogOptions& options, const StationState& state,
@@ -77,7 +92,7 @@ StationStatus BuildStationStatus(const RequestLogOptions& options, const Station
                        .pause_reason = views[options.coordinator_id].report.reason};
   for (const CoordinatorView& view : views) {
     const uint32_t failure_count =
-        options.self_check_failures->GetCount(status.coordinators.size());
+        CountSelfCheckFailures(options, state, status.coordinators.size());
     status.coordinators.emplace_back(view.report).self_check_failure_count = failure_count;
     status.shard_count = std::max(status.shard_count, view.report.generator.shard_count);
     if (view.IsReady() || view.IsImpaired() || view.IsDelegating()) status.pause_reason.clear();
@@ -100,6 +115,7 @@ StationStatus BuildStationStatus(const RequestLogOptions& options, const Station
     uint32_t& generation = status.coordinators[admission.node_id].generation;
     generation = std::max(generation, admission.generation);
   }
+  CountWithheldAnswers(state, status);
   status.cluster_version = state.GetClusterVersion();
   status.maintenance = state.GetMaintenance();
   status.spares = state.ListSpares();

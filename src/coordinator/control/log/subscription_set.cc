@@ -89,7 +89,8 @@ void SubscriptionSet::SendUpdate(Subscriber& subscriber,
   const RequestEntry* entry = mirror_.GetState().FindRequest(subscriber.request_id);
   const Status error = CheckStreamAccess();
   // The state of a mirror that is not loaded may have half of a revision.
-  const bool is_finished = mirror_.IsLoaded() && entry != nullptr && entry->record->IsFinished();
+  const bool is_finished =
+      mirror_.IsLoaded() && entry != nullptr && entry->GetVisibleRecord()->IsFinished();
   if (entry == nullptr || (!error.IsOk() && !is_finished)) {
     subscriber.is_ended = true;
     subscriber.listener(
@@ -98,8 +99,9 @@ void SubscriptionSet::SendUpdate(Subscriber& subscriber,
   }
   if (!mirror_.IsLoaded()) return;
 
-  const RequestRecord& request = *entry->record;
-  RequestUpdate update{.request = entry->record, .progress = progress_.GetProgress(request)};
+  const RequestRecord& request = *entry->GetVisibleRecord();
+  RequestUpdate update{.request = entry->GetVisibleRecord(),
+                       .progress = progress_.GetProgress(request)};
   if (!is_finished) update.pause_reason = DescribePause(request);
   if (subscriber.token_count == request.answer.size() && subscriber.progress == update.progress &&
       subscriber.state == request.state && subscriber.pause_reason == update.pause_reason) {

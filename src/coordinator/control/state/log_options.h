@@ -18,6 +18,17 @@ namespace codedlm::coordinator {
 // The size limits never delete a delivered answer sooner, in case a proxy has yet to pass it on.
 inline constexpr Duration kMinRetentionPeriod = std::chrono::seconds(60);
 
+struct AuditOptions {
+  station::AuditMode mode = station::AuditMode::kOff;
+  // Sends the update to the engine, in the order of the generator's calls. If it is empty, this
+  // coordinator audits nothing.
+  std::function<void(ReplayUpdate)> update_replays;
+  AuditSigner signer;
+  std::function<std::string(const Digest&)> sign_digest;  // May be empty.
+  // A client that sends its requests one after the other does not leave the station idle.
+  Duration idle_delay = std::chrono::seconds(2);
+};
+
 struct RequestLogOptions {
   // Without the requests that run at peer stations.
   uint32_t GetMaxActiveRequestCount() const {
@@ -34,7 +45,8 @@ struct RequestLogOptions {
   CacheCapacity capacity;
   BlockNamer namer;
   std::shared_ptr<DamageCounter> damage = std::make_shared<DamageCounter>();
-  std::shared_ptr<const FailureCounts> self_check_failures = std::make_shared<FailureCounts>();
+  std::shared_ptr<FailureCounts> self_check_failures = std::make_shared<FailureCounts>();
+  AuditOptions audit;
   BoardReader read_board;                       // May be empty.
   CrashReportStorage* crash_reports = nullptr;  // May be null. Must outlive the log.
 

@@ -6,8 +6,6 @@
 #include <iterator>
 #include <utility>
 
-#include "coordinator/control/state/record_checksum.h"
-
 namespace codedlm::coordinator {
 namespace {
 
@@ -335,7 +333,7 @@ void Mirror::HandleFeedError(const Status& error) {
 }
 
 bool Mirror::VerifyRequest(const RequestEntry& entry) {
-  if (ComputeRecordChecksum(*entry.record) != entry.record_checksum) ReloadAfterDamage();
+  if (entry.ComputeChecksum() != entry.record_checksum) ReloadAfterDamage();
   return is_loaded_;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/control/state/audit_schema.h"
 #include "coordinator/control/state/migrations.h"
 
 namespace codedlm::coordinator {
@@ -50,10 +51,28 @@ void PlanContinuedTokens(const RequestRecord& request, store::Transaction& trans
   if (continued == nullptr || request.spec.parameters.GetLogprobCount() > 0) return;
   const size_t token_count = std::min(continued->tokens.size(), kMaxContinuedTokenCount);
   for (size_t index = 0; index < token_count; index += kTokensPerRecord) {
-    transaction.puts.push_back(EncodeTokenRecord(request, continued->tokens, {}, index,
-                                                 /*cached_prompt_token_count=*/0,
-                                                 continued->station_names));
+    transaction.puts.push_back(EncodeTokenRecord(
+        request, continued->tokens, {}, index,
+        /*cached_prompt_token_count=*/0, continued->station_names, {{kExternalProducerId, 0}}));
   }
+}
+
+void PlanAudit(const RequestRecord& request, store::Transaction& transaction) {
+  if (request.audit.state != AuditState::kPending) return;
+  transaction.puts.push_back(EncodeAudit(request.id, request.audit));
+  if (request.spec.source)
+    transaction.puts.push_back(EncodeSource(request.id, *request.spec.source));
+}
+
+// The answer is complete, but its clients have not received its end.
+PlanResult PlanWithheldCancellation(const RequestEntry& entry, store::Transaction& transaction) {
+  AuditRecord audit = entry.record->audit;
+  audit.state = AuditState::kSkipped;
+  audit.is_cancelled = true;
+  transaction.conditions.push_back({MakeAuditKey(entry.record->id), entry.audit_revision});
+  transaction.puts.push_back(EncodeAudit(entry.record->id, audit));
+  transaction.deleted_prefixes.push_back(MakeSourceKey(entry.record->id));
+  return std::nullopt;
 }
 
 // Returns the digest of `submission` that the request `id` stores. A request whose id is its
@@ -89,8 +108,10 @@ Mutation MakeSubmission(const RequestRecord& request, const std::string& submiss
     if (state.GetClusterVersion() < stored.spec.min_cluster_version) return std::nullopt;
     if (PlanResult error = PlanSpec(state, stored, transaction)) return error;
     PlanContinuedTokens(stored, transaction);
-    if (state.GetClusterVersion() >= kClusterVersion5)
+    if (state.GetClusterVersion() >= kClusterVersion5) {
       transaction.puts.push_back(EncodeUndelivered(id));
+      PlanAudit(stored, transaction);
+    }
     // Another replica may store the same idempotency key, with or without an index entry.
     const std::string index_key = MakeIdempotencyIndexKey(submission_id);
     transaction.conditions.push_back({index_key, state.GetKeyRevision(index_key)});
@@ -108,7 +129,8 @@ Mutation MakeCancellation(const std::string& id, const std::string& reason) {
                            store::Transaction& transaction) -> PlanResult {
     const RequestEntry* entry = state.FindRequest(id);
     if (entry == nullptr) return MakeUnknownRequestError(id);
-    if (entry->record->IsFinished()) return Status();
+    if (entry->record->IsFinished())
+      return entry->IsWithheld() ? PlanWithheldCancellation(*entry, transaction) : Status();
     transaction.conditions.push_back({MakeSpecKey(id), entry->spec_revision});
     return PlanPut(state, EncodeOutcome(id, RequestState::kCancelled, reason), transaction);
   };

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "coordinator/control/state/audit_schema.h"
 #include "kernels/checksum.h"
 
 namespace codedlm::coordinator {
@@ -19,7 +20,12 @@ uint64_t ComputeRecordChecksum(const RequestRecord& record) {
         ViewBytes(record.logprobs), ViewBytes(scalars)}) {
     checksum = kernels::ComputeChecksum(bytes, checksum);
   }
-  return checksum;
+  if (record.audit.state == AuditState::kSkipped) return checksum;
+  for (const auto& [id, index] : record.producer_indexes)
+    checksum = kernels::ComputeChecksum(ViewBytes(std::array{id, index}), checksum);
+  if (spec.source) checksum = kernels::ComputeChecksum(ViewBytes(spec.source->body), checksum);
+  const std::string audit = SerializeAudit(record.audit);
+  return kernels::ComputeChecksum(ViewBytes(audit), checksum);
 }
 
 }  // namespace codedlm::coordinator

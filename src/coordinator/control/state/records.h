@@ -9,6 +9,7 @@
 
 #include "base/digest.h"
 #include "coordinator/control/state/admission_record.h"
+#include "coordinator/control/state/audit_record.h"
 #include "coordinator/control/state/cluster_version.h"
 #include "coordinator/control/state/maintenance_record.h"
 #include "coordinator/generator/generator.h"
@@ -57,6 +58,9 @@ struct RequestSpec {
   // For a submission without an idempotency key: the request gets this id and starts with these
   // tokens, which the caller has authenticated. Those that are not stored are computed again.
   std::shared_ptr<const ContinuedAnswer> continued_answer;
+  bool requires_audit = false;  // For a submission: as AuditRecord::is_required.
+  // May be null. It is stored only while the audit is pending.
+  std::shared_ptr<const RequestSource> source;
 };
 
 enum class RequestState {
@@ -73,6 +77,16 @@ enum class RequestState {
 // The committed state of a request.
 struct RequestRecord {
   bool IsFinished() const { return state > RequestState::kRunning; }
+  bool HasResult() const {
+    return state == RequestState::kStopped || state == RequestState::kLengthReached;
+  }
+  // Whether the answer has its last token.
+  bool IsComplete() const { return HasResult() || state == RequestState::kInvalidAnswer; }
+  // A request that ends without a token has nothing to audit.
+  AuditState GetAuditState() const {
+    const bool is_empty = IsFinished() && producer_indexes.empty() && answer.empty();
+    return is_empty && audit.state == AuditState::kPending ? AuditState::kSkipped : audit.state;
+  }
   // Whether an earlier release has acknowledged it with a grammar, so that only that release runs
   // it.
   bool HasLegacyMask() const {
@@ -103,6 +117,8 @@ struct RequestRecord {
   std::optional<uint32_t> owner_id;
   // For kRefused, kInvalidAnswer, and kCancelled by the station. For users.
   std::string outcome_reason;
+  ProducerIndexes producer_indexes;
+  AuditRecord audit;
 };
 
 // What an active request waits for before its next token.
@@ -165,6 +181,7 @@ struct CoordinatorReport {
   Digest model_digest{};   // Zero while kUnavailable.
   uint32_t owned_request_count = 0;
   uint32_t self_check_failure_count = 0;  // Also known while kUnavailable.
+  bool is_quarantined = false;            // Also known while kUnavailable.
   uint32_t generation = 0;                // Of its latest admission. Set only in a StationStatus.
   // These two are from its last heartbeat, and empty while kUnavailable.
   GeneratorStatus generator;
@@ -190,6 +207,7 @@ struct StationStatus {
   uint32_t unread_request_count = 0;    // Of the queued and running ones.
   uint32_t retained_request_count = 0;  // Finished, and still readable.
   LogCounters counters;
+  AuditSummary audits;
   std::map<Digest, uint32_t> active_request_counts;  // By model; none is 0.
   std::vector<std::string> held_request_ids;  // The queued ones that wait for maintenance to end.
   uint32_t legacy_mask_request_count = 0;     // Of the active ones.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/control/state/audit_schema.h"
 #include "coordinator/control/state/record_checksum.h"
 
 namespace codedlm::coordinator {
@@ -21,7 +22,14 @@ size_t EstimateRequestBytes(const RequestRecord& request) {
   bytes += (spec.prompt.size() + request.answer.size()) * sizeof(TokenId);
   bytes += sampling::EncodeInferenceParameters(spec.parameters).size();
   bytes += request.logprobs.size() * sizeof(sampling::TokenLogprob);
+  if (request.audit.is_required) bytes *= 2;
+  if (spec.source) bytes += spec.source->body.size();
   return bytes;
+}
+
+uint64_t RequestEntry::ComputeChecksum() const {
+  return ComputeRecordChecksum(*record) +
+         (released_record ? 3 * ComputeRecordChecksum(*released_record) : 0);
 }
 
 void RequestEntry::RequireSameAssignment(store::Transaction& transaction) const {
@@ -95,6 +103,10 @@ Status StationState::ApplyRecordChange(KeyKind kind, const store::KeyChange& cha
 }
 
 Status StationState::ApplyBoardChange(KeyKind kind, const store::KeyChange& change) {
+  if (kind == KeyKind::kAuditLedger) {
+    CODEDLM_ASSIGN_OR_RETURN(audit_ledger_, DecodeAuditLedger(change));
+    return {};
+  }
   if (kind == KeyKind::kSpare) {
     CODEDLM_ASSIGN_OR_RETURN(SpareRecord spare, DecodeSpare(change));
     spares_[change.key] = std::make_shared<const SpareRecord>(std::move(spare));
@@ -127,6 +139,8 @@ Status StationState::ApplyRequestChange(const ParsedKey& key, const store::KeyCh
     entry.is_undelivered = change.value.has_value();
     return {};
   }
+  if (key.kind == KeyKind::kSource || (key.kind == KeyKind::kAudit && change.value))
+    return ApplyAuditChange(key.kind, change, entry);
   if (!change.value) {
     requests_.erase(key.request_id);
     return {};
@@ -158,6 +172,20 @@ Status StationState::ApplyRequestChange(const ParsedKey& key, const store::KeyCh
   return {};
 }
 
+Status StationState::ApplyAuditChange(KeyKind kind, const store::KeyChange& change,
+                                      RequestEntry& entry) {
+  if (kind == KeyKind::kAudit) {
+    entry.audit_revision = change.revision;
+    CODEDLM_ASSIGN_OR_RETURN(entry.record->audit, DecodeAudit(change));
+    return {};
+  }
+  entry.record->spec.source = nullptr;
+  if (!change.value) return {};
+  CODEDLM_ASSIGN_OR_RETURN(RequestSource source, DecodeSource(change));
+  entry.record->spec.source = std::make_shared<const RequestSource>(std::move(source));
+  return {};
+}
+
 Status StationState::ApplyIdempotencyChange(const store::KeyChange& change) {
   if (const auto previous = indexed_request_ids_.extract(change.key)) {
     index_keys_.erase(previous.mapped());
@@ -181,6 +209,8 @@ Status StationState::ApplyRetentionClockChange(const store::KeyChange& change, T
 
 void StationState::RemoveFromIndexes(const RequestEntry& entry) {
   active_requests_.erase({entry.spec_revision, entry.record->id});
+  withheld_requests_.erase({entry.spec_revision, entry.record->id});
+  pending_audits_.erase({entry.outcome_revision, entry.record->id});
   const auto finished = finished_requests_.extract({entry.outcome_revision, entry.record->id});
   if (!finished) return;
   const auto history = user_histories_.find(entry.record->spec.user);
@@ -199,7 +229,13 @@ Status StationState::IndexRequests(const ChangeSummary& summary) {
       requests_.erase(position);
       return MakeError(StatusCode::kCorruption, "the store lacks the spec of request {}", id);
     }
-    entry.record_checksum = ComputeRecordChecksum(*entry.record);
+    if (entry.record->audit.is_required) {
+      if (!entry.released_record) entry.released_record = std::make_shared<RequestRecord>();
+      UpdateReleasedRecord(*entry.record, *entry.released_record);
+    }
+    if (entry.IsWithheld()) withheld_requests_[{entry.spec_revision, id}] = &entry;
+    if (entry.HasPendingAudit()) pending_audits_[{entry.outcome_revision, id}] = &entry;
+    entry.record_checksum = entry.ComputeChecksum();
     store::Revision& start_revision = start_revisions_[entry.record->spec.user];
     start_revision = std::max(start_revision, entry.start_revision);
     entry.stored_bytes = EstimateRequestBytes(*entry.record);
@@ -236,6 +272,25 @@ const std::string* StationState::FindIdempotencyIndexKey(const std::string& id) 
 store::Revision StationState::GetLastStartRevision(const std::string& user) const {
   const auto position = start_revisions_.find(user);
   return position == start_revisions_.end() ? 0 : position->second;
+}
+
+store::Revision StationState::GetTrustRevision(uint32_t coordinator_id) const {
+  const auto standing = audit_ledger_.standings.find(coordinator_id);
+  store::Revision revision =
+      standing == audit_ledger_.standings.end() ? 0 : standing->second.release_revision;
+  for (const AdmissionRecord& admission : admissions_) {
+    if (admission.is_coordinator && admission.node_id == coordinator_id && admission.generation > 0)
+      revision = std::max(revision, GetKeyRevision(EncodeAdmission(admission).key));
+  }
+  return revision;
+}
+
+uint32_t StationState::GetQuarantinedMask() const {
+  uint32_t mask = 0;
+  for (const auto& [id, standing] : audit_ledger_.standings) {
+    if (standing.fault_revision > GetTrustRevision(id)) mask |= 1U << id;
+  }
+  return mask;
 }
 
 SlotRecord StationState::GetSlotRecord(uint32_t slot) const {

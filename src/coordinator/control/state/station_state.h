@@ -21,12 +21,26 @@ struct RequestEntry {
   bool AwaitsDelivery() const {
     return is_undelivered && record->state != RequestState::kCancelled;
   }
+  // Whether its clients wait for an audit.
+  bool IsWithheld() const {
+    return record->audit.is_required && record->audit.state == AuditState::kPending &&
+           (!record->IsFinished() || record->IsComplete());
+  }
+  bool HasPendingAudit() const {
+    return record->IsFinished() && record->GetAuditState() == AuditState::kPending;
+  }
+  // Returns the record as clients may see it.
+  const std::shared_ptr<RequestRecord>& GetVisibleRecord() const {
+    return released_record ? released_record : record;
+  }
+  uint64_t ComputeChecksum() const;
   // Adds the conditions that the request has no outcome and that its assignment is unchanged.
   void RequireSameAssignment(store::Transaction& transaction) const;
   // Adds the condition that no token has been added to the answer.
   void RequireSameAnswer(store::Transaction& transaction) const;
 
   std::shared_ptr<RequestRecord> record = std::make_shared<RequestRecord>();
+  std::shared_ptr<RequestRecord> released_record;  // Only if the audit is required.
   Assignment assignment;
   RunRecord run_record;
   store::Revision spec_revision = 0;
@@ -34,6 +48,7 @@ struct RequestEntry {
   store::Revision start_revision = 0;  // When it last left the queue.
   store::Revision last_token_record_revision = 0;
   store::Revision outcome_revision = 0;
+  store::Revision audit_revision = 0;
   // When this replica learned the assignment and the outcome.
   TimePoint assignment_time;
   TimePoint finish_time;
@@ -92,6 +107,13 @@ class StationState {
   const std::string* FindIdempotencyIndexKey(const std::string& id) const;
   const RequestOrder& GetActiveRequests() const { return active_requests_; }      // By submission.
   const RequestOrder& GetFinishedRequests() const { return finished_requests_; }  // By outcome.
+  const RequestOrder& GetPendingAudits() const { return pending_audits_; }        // By outcome.
+  const RequestOrder& GetWithheldRequests() const { return withheld_requests_; }  // By submission.
+  const AuditLedger& GetAuditLedger() const { return audit_ledger_; }
+  // When the coordinator's board was last approved, or released from quarantine.
+  store::Revision GetTrustRevision(uint32_t coordinator_id) const;
+  uint32_t GetQuarantinedMask() const;  // Bit i stands for coordinator i.
+  bool IsQuarantined(uint32_t id) const { return (GetQuarantinedMask() >> id & 1) != 0; }
   // When a request of `user` last left the queue; 0 if none has.
   store::Revision GetLastStartRevision(const std::string& user) const;
   const std::map<std::string, UserHistory>& GetUserHistories() const { return user_histories_; }
@@ -120,6 +142,7 @@ class StationState {
   Status ApplyBoardChange(KeyKind kind, const store::KeyChange& change);
   Status ApplyRequestChange(const ParsedKey& key, const store::KeyChange& change, TimePoint time,
                             ChangeSummary& summary);
+  static Status ApplyAuditChange(KeyKind kind, const store::KeyChange& change, RequestEntry& entry);
   Status ApplyIdempotencyChange(const store::KeyChange& change);
   Status ApplyRetentionClockChange(const store::KeyChange& change, TimePoint time);
   void RemoveFromIndexes(const RequestEntry& entry);
@@ -129,6 +152,9 @@ class StationState {
   std::map<std::string, RequestEntry> requests_;
   RequestOrder active_requests_;
   RequestOrder finished_requests_;
+  RequestOrder pending_audits_;
+  RequestOrder withheld_requests_;
+  AuditLedger audit_ledger_;
   std::map<std::string, UserHistory> user_histories_;       // By user.
   std::map<std::string, std::string> indexed_request_ids_;  // By idempotency index key.
   std::map<std::string, std::string> index_keys_;           // The inverse.

@@ -4,10 +4,12 @@
 #include <array>
 #include <utility>
 
+#include "coordinator/control/state/audit_schema.h"
 #include "coordinator/control/state/stored_command.pb.h"
 #include "coordinator/control/state/stored_maintenance.pb.h"
 #include "coordinator/control/state/stored_records.pb.h"
 #include "coordinator/control/state/stored_spec.pb.h"
+#include "coordinator/control/state/stored_value.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -24,6 +26,9 @@ constexpr auto kKeyPatterns = std::to_array<std::pair<std::string_view, KeyKind>
     {"/assignment", KeyKind::kAssignment},
     {"/outcome", KeyKind::kOutcome},
     {"/undelivered", KeyKind::kUndelivered},
+    {"/audit", KeyKind::kAudit},
+    {"/source", KeyKind::kSource},
+    {kAuditLedgerKey, KeyKind::kAuditLedger},
     {kIdempotencyPrefix, KeyKind::kIdempotency},
     {"slot/", KeyKind::kSlot},
     {"admission/", KeyKind::kAdmission},
@@ -57,24 +62,6 @@ std::string ComputeChecksum(std::string_view key, char version, std::string_view
 // Release 0.4.0 ignores unknown keys, but refuses a store that has a value of another format.
 char GetFormatVersion(std::string_view key) {
   return key == kClusterVersionKey ? kStoreFormatVersion + 1 : kStoreFormatVersion;
-}
-
-store::Transaction::Put EncodeValue(std::string key, const google::protobuf::MessageLite& message) {
-  return EncodeBytes(std::move(key), message.SerializeAsString());
-}
-
-Status MakeDamageError(const store::KeyChange& change) {
-  return MakeError(StatusCode::kCorruption, "the store's value at revision {} is damaged",
-                   change.revision);
-}
-
-template <typename Message>
-Result<Message> DecodeValue(const store::KeyChange& change) {
-  CODEDLM_ASSIGN_OR_RETURN(const std::string_view bytes,
-                           DecodeBytes(change.key, *change.value, change.revision));
-  Message message;
-  if (!message.ParseFromArray(bytes.data(), bytes.size())) return MakeDamageError(change);
-  return message;
 }
 
 proto::AdmissionValue MakeAdmissionValue(const AdmissionRecord& admission) {
@@ -128,6 +115,22 @@ Result<std::string_view> DecodeBytes(std::string_view key, std::string_view valu
                      int{value[0]}, int{GetFormatVersion(key)});
   }
   return bytes;
+}
+
+store::Transaction::Put EncodeValue(std::string key, const google::protobuf::MessageLite& message) {
+  return EncodeBytes(std::move(key), message.SerializeAsString());
+}
+
+Status MakeDamageError(const store::KeyChange& change) {
+  return MakeError(StatusCode::kCorruption, "the store's value at revision {} is damaged",
+                   change.revision);
+}
+
+Status ParseValue(const store::KeyChange& change, google::protobuf::MessageLite& message) {
+  CODEDLM_ASSIGN_OR_RETURN(const std::string_view bytes,
+                           DecodeBytes(change.key, *change.value, change.revision));
+  if (!message.ParseFromArray(bytes.data(), bytes.size())) return MakeDamageError(change);
+  return {};
 }
 
 std::optional<ParsedKey> ParseKey(std::string_view key) {
@@ -264,7 +267,8 @@ store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
                                           std::span<const TokenId> answer,
                                           std::span<const sampling::TokenLogprob> logprobs,
                                           size_t token_index, uint32_t cached_prompt_token_count,
-                                          std::span<const std::string> station_names) {
+                                          std::span<const std::string> station_names,
+                                          const ProducerIndexes& producer_indexes) {
   const size_t token_record_size = GetTokensPerRecord(request);
   const size_t first_index = token_index - token_index % token_record_size;
   const auto tokens =
@@ -274,6 +278,10 @@ store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
   value.mutable_tokens()->Add(tokens.begin(), tokens.end());
   value.set_cached_prompt_token_count(cached_prompt_token_count);
   for (const std::string& name : station_names) value.add_station_names(name);
+  for (const auto& [id, index] : producer_indexes) {
+    value.add_producer_ids(id);
+    value.add_producer_indexes(index);
+  }
   const size_t stride = request.spec.parameters.GetLogprobCount();
   for (const sampling::TokenLogprob& entry :
        logprobs.subspan(first_index * stride, tokens.size() * stride)) {
@@ -299,6 +307,11 @@ Status DecodeTokenRecord(const store::KeyChange& change, RequestRecord& request)
   request.answer.insert(request.answer.end(), value.tokens().begin(), value.tokens().end());
   request.cached_prompt_token_count = value.cached_prompt_token_count();
   request.station_names.assign(value.station_names().begin(), value.station_names().end());
+  if (value.producer_ids_size() != value.producer_indexes_size()) return MakeDamageError(change);
+  for (int index = 0; index < value.producer_ids_size(); ++index) {
+    if (value.producer_ids(index) > kExternalProducerId) return MakeDamageError(change);
+    request.producer_indexes.emplace(value.producer_ids(index), value.producer_indexes(index));
+  }
   return {};
 }
 

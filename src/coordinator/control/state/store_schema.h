@@ -24,6 +24,9 @@
 //   request/ID/tokens/INDEX  TokenRecordValue, rewritten until it is full
 //   request/ID/outcome       OutcomeValue, immutable
 //   request/ID/undelivered   UndeliveredValue, deleted once the user has received the outcome
+//   request/ID/audit         AuditValue of stored_audit.proto, unless the request is not audited
+//   request/ID/source        SourceValue, immutable, and deleted when the audit ends
+//   audit_ledger             AuditLedgerValue
 //   retention_clock          RetentionClockValue, while any request is finished
 //   idempotency/DIGEST       IdempotencyValue, written and deleted with its request
 //   slot/SLOT                SlotValue
@@ -61,6 +64,9 @@ enum class KeyKind {
   kTokenRecord,
   kOutcome,
   kUndelivered,
+  kAudit,
+  kSource,
+  kAuditLedger,
   kRetentionClock,
   kIdempotency,
   kClusterVersion,
@@ -135,7 +141,8 @@ store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
                                           std::span<const TokenId> answer,
                                           std::span<const sampling::TokenLogprob> logprobs,
                                           size_t token_index, uint32_t cached_prompt_token_count,
-                                          std::span<const std::string> station_names = {});
+                                          std::span<const std::string> station_names = {},
+                                          const ProducerIndexes& producer_indexes = {});
 store::Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
                                       std::string_view outcome_reason = {});
 store::Transaction::Put EncodeUndelivered(std::string_view id);

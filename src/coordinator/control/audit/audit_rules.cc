@@ -1,0 +1,226 @@
+#include "coordinator/control/audit/audit_rules.h"
+
+#include <algorithm>
+#include <bit>
+#include <tuple>
+
+namespace codedlm::coordinator {
+namespace {
+
+using Finding = AuditReport::Finding;
+
+constexpr uint64_t MakeProducerMask(uint32_t id) { return uint64_t{1} << id; }
+
+std::optional<sampling::FinishReason> GetFinishReason(const RequestRecord& request, size_t index) {
+  if (index + 1 < request.answer.size() || !request.IsComplete()) return std::nullopt;
+  if (request.state == RequestState::kInvalidAnswer) return sampling::FinishReason::kError;
+  return request.state == RequestState::kStopped ? sampling::FinishReason::kStop
+                                                 : sampling::FinishReason::kLength;
+}
+
+bool IsSameToken(const RequestRecord& request, size_t index, const sampling::SampledToken& sample) {
+  const size_t stride = request.spec.parameters.GetLogprobCount();
+  return sample.token == request.answer[index] &&
+         sample.finish_reason == GetFinishReason(request, index) &&
+         std::ranges::equal(sample.logprobs,
+                            std::span(request.logprobs).subspan(index * stride, stride));
+}
+
+Digest ComputeSampleDigest(const sampling::SampledToken& sample) {
+  return Hasher()
+      .AddInteger(sample.token)
+      .AddInteger(sample.finish_reason ? 1 + static_cast<uint64_t>(*sample.finish_reason) : 0)
+      .AddBytes(ViewBytes(sample.logprobs))
+      .FinishDigest();
+}
+
+bool IsVote(const AuditReport& report) {
+  return report.finding != Finding::kInProgress && report.finding != Finding::kImpossible;
+}
+
+bool HasSameFinding(const AuditReport& left, const AuditReport& right) {
+  return std::tie(left.finding, left.matched_token_count, left.sample_digest, left.tokenized) ==
+         std::tie(right.finding, right.matched_token_count, right.sample_digest, right.tokenized);
+}
+
+// A coordinator that has not checked the prompt has no vote on it.
+bool IsContradiction(const AuditReport& left, const AuditReport& right) {
+  if (!IsVote(left) || !IsVote(right) || HasSameFinding(left, right)) return false;
+  if (left.finding == Finding::kWrongPrompt) return right.has_checked_prompt;
+  return right.finding != Finding::kWrongPrompt || left.has_checked_prompt;
+}
+
+// Returns nullopt unless the two reports agree, and overrule every objection to the prompt.
+std::optional<uint64_t> FindOutvotedAuditors(const AuditRecord& audit, const AuditReport& first,
+                                             const AuditReport& second) {
+  if (!IsVote(first) || !HasSameFinding(first, second)) return std::nullopt;
+  uint64_t mask = 0;
+  for (const auto& [id, other] : audit.reports) {
+    if (IsContradiction(other, first) && IsContradiction(other, second)) {
+      mask |= MakeProducerMask(id);
+    } else if (other.finding == Finding::kWrongPrompt && !HasSameFinding(other, first)) {
+      return std::nullopt;
+    }
+  }
+  return mask;
+}
+
+// Returns the producers of the answer's first `token_count` tokens.
+uint64_t FindProducers(const RequestRecord& request, size_t token_count) {
+  uint64_t mask = 0;
+  for (const auto& [id, first_index] : request.producer_indexes) {
+    if (first_index < token_count) mask |= MakeProducerMask(id);
+  }
+  return mask;
+}
+
+Verdict MakeAgreedVerdict(const RequestRecord& request, const AuditReport& report,
+                          uint64_t outvoted_mask) {
+  if (report.finding == Finding::kConfirmed)
+    return {.state = AuditState::kPassed, .outvoted_mask = outvoted_mask};
+  Verdict verdict{AuditState::kFailed, report, outvoted_mask};
+  if (report.finding == Finding::kWrongToken) {
+    verdict.suspect_mask = FindProducers(request, report.matched_token_count + 1);
+  } else if (request.spec.source && request.spec.source->coordinator_id < kExternalProducerId) {
+    verdict.suspect_mask = MakeProducerMask(request.spec.source->coordinator_id);
+  }
+  return verdict;
+}
+
+bool CanAudit(const CoordinatorView& view, const RequestRecord& request) {
+  return view.HasModel(request.model_digest) && !view.report.is_quarantined &&
+         (view.is_usable || view.IsImpaired());
+}
+
+void PurgeBlocks(uint32_t id, const VerdictContext& context, AuditLedger& ledger) {
+  CoordinatorStanding& standing = ledger.standings[id];
+  ++standing.purge_count;
+  standing.failure_count = std::max(standing.failure_count, context.failure_counts[id]) + 1;
+}
+
+bool HasProvenFault(uint32_t id, const VerdictContext& context, const AuditLedger& ledger) {
+  const auto standing = ledger.standings.find(id);
+  return standing != ledger.standings.end() &&
+         standing->second.fault_revision > context.trust_revisions[id];
+}
+
+// Returns whether a board that is in quarantine, or was replaced or released since, is a suspect.
+bool IsExplained(uint64_t suspect_mask, const VerdictContext& context, const AuditLedger& ledger) {
+  for (uint32_t id = 0; id < context.trust_revisions.size(); ++id) {
+    if ((suspect_mask & MakeProducerMask(id)) != 0 &&
+        (HasProvenFault(id, context, ledger) ||
+         context.submission_revision <= context.trust_revisions[id])) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void QuarantineCoordinators(uint64_t mask, std::string_view action, const VerdictContext& context,
+                            AuditLedger& ledger) {
+  for (uint32_t id = 0; id < context.trust_revisions.size(); ++id) {
+    if ((mask & MakeProducerMask(id)) == 0 || IsExplained(MakeProducerMask(id), context, ledger))
+      continue;
+    PurgeBlocks(id, context, ledger);
+    ledger.standings[id].fault_revision = context.submission_revision;
+    ledger.standings[id].fault_reason = fmt::format("{} request {}", action, context.request_id);
+    ledger.separated_answer_count = 0;
+  }
+}
+
+}  // namespace
+
+AuditReport CompareReplay(const RequestRecord& request, const ReplayProgress& replay) {
+  if (replay.is_impossible) return {.finding = Finding::kImpossible};
+  AuditReport report{.has_checked_prompt = replay.tokenized.has_value()};
+  if (replay.tokenized && (replay.tokenized->prompt != request.spec.prompt ||
+                           replay.tokenized->parameters != request.spec.parameters)) {
+    report.finding = Finding::kWrongPrompt;
+    report.tokenized = *replay.tokenized;
+    return report;
+  }
+  uint32_t& index = report.matched_token_count;
+  for (; index < std::min(request.answer.size(), replay.samples.size()); ++index) {
+    if (IsSameToken(request, index, replay.samples[index])) continue;
+    report.finding = Finding::kWrongToken;
+    report.sample_digest = ComputeSampleDigest(replay.samples[index]);
+    return report;
+  }
+  if (request.IsFinished() && index == request.answer.size()) report.finding = Finding::kConfirmed;
+  return report;
+}
+
+std::vector<uint32_t> ChooseAuditors(const RequestRecord& request,
+                                     std::span<const CoordinatorView> views, bool is_overdue) {
+  const std::map<uint32_t, AuditReport>& reports = request.audit.reports;
+  bool needs_all = is_overdue;
+  size_t count = 2;
+  std::vector<uint32_t> ids;
+  for (uint32_t id = 0; id < views.size(); ++id) {
+    const auto report = reports.find(id);
+    const Finding finding = report == reports.end() ? Finding::kInProgress : report->second.finding;
+    if (finding == Finding::kInProgress && CanAudit(views[id], request)) ids.push_back(id);
+    if (finding == Finding::kConfirmed) count = 1;
+    needs_all |= finding > Finding::kConfirmed;
+  }
+  const size_t rotation = request.id.empty() ? 0 : static_cast<uint8_t>(request.id.front());
+  std::ranges::sort(ids, {}, [&](uint32_t id) {
+    return std::tuple(!views[id].is_usable, !reports.contains(id), id == request.owner_id,
+                      (id + rotation) % views.size());
+  });
+  if (!needs_all && ids.size() > count) ids.resize(count);
+  return ids;
+}
+
+uint32_t CountReleasableTokens(const RequestRecord& request) {
+  std::vector<uint32_t> counts;
+  for (const auto& [id, report] : request.audit.reports)
+    counts.push_back(report.matched_token_count);
+  if (counts.size() < 2) return 0;
+  std::ranges::sort(counts, std::greater());
+  return std::min<size_t>(counts[1], request.answer.size() - (request.IsComplete() ? 1 : 0));
+}
+
+bool IsSuspicious(const RequestRecord& request, uint64_t quarantined_mask) {
+  return (FindProducers(request, request.answer.size()) & quarantined_mask) != 0 ||
+         std::ranges::any_of(request.audit.reports, [](const auto& report) {
+           return report.second.finding > Finding::kConfirmed;
+         });
+}
+
+Verdict DecideVerdict(const RequestRecord& request, uint64_t auditor_mask) {
+  const std::map<uint32_t, AuditReport>& reports = request.audit.reports;
+  bool has_objection = false;
+  for (auto first = reports.begin(); first != reports.end(); ++first) {
+    for (auto second = std::next(first); second != reports.end(); ++second) {
+      if (const auto mask = FindOutvotedAuditors(request.audit, first->second, second->second))
+        return MakeAgreedVerdict(request, first->second, *mask);
+    }
+    const AuditReport& report = first->second;
+    if (report.finding != Finding::kInProgress) auditor_mask &= ~MakeProducerMask(first->first);
+    has_objection |= IsVote(report) && report.finding != Finding::kConfirmed;
+  }
+  if (auditor_mask != 0) return {};
+  return {.state = has_objection ? AuditState::kFailed : AuditState::kSkipped};
+}
+
+void ApplyVerdict(const Verdict& verdict, const VerdictContext& context, AuditLedger& ledger) {
+  QuarantineCoordinators(verdict.outvoted_mask, "two coordinators contradict its audit of", context,
+                         ledger);
+  if (verdict.state == AuditState::kPassed && ledger.separated_answer_count > 0 &&
+      context.submission_revision > ledger.separation_revision) {
+    --ledger.separated_answer_count;
+  }
+  if (verdict.state != AuditState::kFailed) return;
+  ++ledger.failed_audit_count;
+  if (std::has_single_bit(verdict.suspect_mask))
+    return QuarantineCoordinators(verdict.suspect_mask, "it has miscomputed", context, ledger);
+  if (verdict.suspect_mask == 0 || IsExplained(verdict.suspect_mask, context, ledger)) return;
+  for (uint32_t id = 0; id < context.trust_revisions.size(); ++id) {
+    if ((verdict.suspect_mask & MakeProducerMask(id)) != 0) PurgeBlocks(id, context, ledger);
+  }
+  ledger.separated_answer_count = kSeparatedAnswerCount;
+  ledger.separation_revision = context.current_revision;
+}
+
+}  // namespace codedlm::coordinator

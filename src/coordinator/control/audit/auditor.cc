@@ -1,0 +1,258 @@
+#include "coordinator/control/audit/auditor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "coordinator/control/audit/audit_rules.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+// So that the short requests of a backlog fill the rows of a pass.
+constexpr size_t kMaxIdleReplayCount = 4;
+// Each pass reads all shards, so a replay follows a running answer in steps of this length.
+constexpr Duration kAppendInterval = std::chrono::seconds(1);
+
+size_t CountTokens(const RequestRecord& request) {
+  return request.spec.prompt.size() + request.answer.size();
+}
+
+// The progress of a replay is stored only while it releases tokens. A final report never changes.
+bool IsNewReport(const RequestEntry& entry, uint32_t coordinator_id, const AuditReport& report) {
+  const auto& reports = entry.record->audit.reports;
+  const AuditReport stored =
+      reports.contains(coordinator_id) ? reports.at(coordinator_id) : AuditReport();
+  return stored.finding == AuditReport::Finding::kInProgress &&
+         (report.finding != AuditReport::Finding::kInProgress ||
+          (entry.IsWithheld() && report.matched_token_count > stored.matched_token_count));
+}
+
+}  // namespace
+
+Auditor::Auditor(const RequestLogOptions& options, EventLoop& loop, store::KeyValueStore& store,
+                 Mirror& mirror, const CoordinatorMonitor& peers, LogCounters& counters,
+                 ReplayListener on_replays_changed)
+    : options_(options),
+      loop_(loop),
+      mirror_(mirror),
+      peers_(peers),
+      on_replays_changed_(std::move(on_replays_changed)),
+      committer_(loop, store, mirror, counters, [this] { CommitReports(); }),
+      busy_time_(loop.GetTime()) {
+  if (options.crash_reports == nullptr) return;
+  for (const CrashReport& report : options.crash_reports->GetReports())
+    crashed_ids_.insert(report.request_ids.begin(), report.request_ids.end());
+}
+
+void Auditor::OnMirrorChanged(const ChangeSummary& summary, bool is_reload) {
+  ApplyLedger();
+  if (!options_.audit.update_replays) return;
+  if (is_reload) {
+    ReplayUpdate update;
+    for (const auto& [id, replay] : std::exchange(replays_, {})) update.stopped_ids.push_back(id);
+    is_idle_ = false;
+    options_.audit.update_replays(std::move(update));
+  }
+  if (summary.has_assignment_changes || !mirror_.GetState().GetWithheldRequests().empty())
+    RunTick();
+}
+
+void Auditor::RunTick() {
+  if (!options_.audit.update_replays || !mirror_.IsLoaded()) return;
+  UpdateReplays();
+  CommitReports();
+}
+
+AuditSummary Auditor::GetSummary() const {
+  const StationState& state = mirror_.GetState();
+  AuditSummary summary{.failed_count = state.GetAuditLedger().failed_audit_count,
+                       .is_cache_separated = state.GetAuditLedger().separated_answer_count > 0};
+  const StationState::RequestOrder& pending = state.GetPendingAudits();
+  summary.pending_count = pending.size();
+  if (!pending.empty())
+    summary.longest_wait = loop_.GetTime() - pending.begin()->second->finish_time;
+  return summary;
+}
+
+void Auditor::ApplyLedger() {
+  const StationState& state = mirror_.GetState();
+  // Before the purge, so that no peer's data replaces the purged blocks.
+  options_.self_check_failures->SetDistrustedMask(
+      state.GetAuditLedger().separated_answer_count > 0 ? UINT32_MAX : state.GetQuarantinedMask());
+  for (const auto& [id, standing] : state.GetAuditLedger().standings)
+    options_.self_check_failures->RaiseCount(id, standing.failure_count);
+}
+
+// The mirror shows a new request before any engine has it. Only the heartbeats show hosted jobs.
+bool Auditor::IsStationBusy() const {
+  return std::ranges::any_of(mirror_.GetState().GetActiveRequests(),
+                             [](const auto& request) {
+                               return request.second->assignment.owner_id ||
+                                      request.second->assignment_revision == 0;
+                             }) ||
+         std::ranges::any_of(peers_.GetViews(), [](const CoordinatorView& view) {
+           return view.report.generator.running_job_count > 0;
+         });
+}
+
+bool Auditor::IsOwnAudit(const RequestEntry& entry, bool may_substitute) const {
+  const RequestRecord& request = *entry.record;
+  if (!request.IsFinished() && !request.owner_id) return false;
+  const bool is_overdue =
+      may_substitute && request.IsFinished() &&
+      loop_.GetTime() - std::max(entry.finish_time, entry.IsWithheld() ? TimePoint() : busy_time_) >
+          options_.refusal_timeout / 2 + options_.max_prefill_token_time * CountTokens(request);
+  const std::vector<uint32_t> ids = ChooseAuditors(request, peers_.GetViews(), is_overdue);
+  return std::ranges::count(ids, options_.coordinator_id) > 0;
+}
+
+std::vector<const RequestEntry*> Auditor::SelectRequests(bool is_idle) const {
+  std::vector<const RequestEntry*> entries;
+  for (const auto& [order, entry] : mirror_.GetState().GetWithheldRequests()) {
+    if (IsOwnAudit(*entry, /*may_substitute=*/true)) entries.push_back(entry);
+  }
+  std::ranges::copy(SelectIdleRequests(/*may_start=*/is_idle), std::back_inserter(entries));
+  return entries;
+}
+
+std::vector<const RequestEntry*> Auditor::SelectIdleRequests(bool may_start) const {
+  const StationState& state = mirror_.GetState();
+  std::vector<const RequestEntry*> entries;
+  const auto add_entry = [&](const RequestEntry* entry, bool may_substitute) {
+    if (entries.size() < kMaxIdleReplayCount && entry != nullptr && entry->HasPendingAudit() &&
+        !entry->IsWithheld() && std::ranges::count(entries, entry) == 0 &&
+        IsOwnAudit(*entry, may_substitute)) {
+      entries.push_back(entry);
+    }
+  };
+  for (const auto& [id, replay] : replays_) add_entry(state.FindRequest(id), true);
+  if (!may_start || entries.size() == kMaxIdleReplayCount) return entries;
+
+  const uint32_t quarantined_mask = state.GetQuarantinedMask();
+  for (const auto& [order, entry] : state.GetPendingAudits()) {
+    if (IsSuspicious(*entry->record, quarantined_mask)) add_entry(entry, false);
+  }
+  for (const bool may_substitute : {false, true}) {
+    for (const auto& [order, entry] : state.GetPendingAudits()) add_entry(entry, may_substitute);
+  }
+  return entries;
+}
+
+void Auditor::UpdateReplays() {
+  const TimePoint time = loop_.GetTime();
+  if (IsStationBusy()) busy_time_ = time;
+  ReplayUpdate update{.is_station_idle = time - busy_time_ >= options_.audit.idle_delay};
+  const std::vector<const RequestEntry*> entries = SelectRequests(update.is_station_idle);
+  std::erase_if(replays_, [&](const auto& replay) {
+    const bool is_selected =
+        std::ranges::count(entries, mirror_.GetState().FindRequest(replay.first)) > 0;
+    if (!is_selected) update.stopped_ids.push_back(replay.first);
+    return !is_selected;
+  });
+  const bool is_due = time >= next_append_time_;
+  if (is_due) next_append_time_ = time + kAppendInterval;
+  std::vector<std::string> running_ids;
+  for (const RequestEntry* entry : entries) {
+    if (!replays_.contains(entry->record->id)) StartReplay(*entry, update);
+    if (!replays_.contains(entry->record->id)) continue;
+    AppendTokens(*entry->record, is_due, update);
+    if (update.is_station_idle && entry->record->IsFinished())
+      running_ids.push_back(entry->record->id);
+  }
+  if (std::exchange(is_idle_, update.is_station_idle) == update.is_station_idle &&
+      update.stopped_ids.empty() && update.started_jobs.empty() && update.appended_tokens.empty()) {
+    return;
+  }
+  on_replays_changed_(running_ids);
+  options_.audit.update_replays(std::move(update));
+}
+
+void Auditor::StartReplay(const RequestEntry& entry, ReplayUpdate& update) {
+  if (!mirror_.VerifyRequest(entry)) return;
+  const RequestRecord& request = *entry.record;
+  Replay& replay = replays_[request.id];
+  // The crash ledger handles the crashes of an active request.
+  replay.results.is_impossible = request.IsFinished() && crashed_ids_.contains(request.id) &&
+                                 entry.run_record.crashes.crashes.empty();
+  if (replay.results.is_impossible) return;
+  const std::function<void(const ReplayProgress&)> on_progress = replay.guard.WrapCallback(
+      [this, id = request.id](const ReplayProgress& progress) { HandleProgress(id, progress); });
+  update.started_jobs.push_back(
+      {.request_id = request.id,
+       .request = {request.spec.prompt, request.spec.parameters},
+       .api_options = request.spec.api_options,
+       .source = request.spec.source,
+       .max_token_count = request.IsFinished() ? static_cast<uint32_t>(CountTokens(request))
+                                               : request.GetMaxTotalTokenCount(),
+       .is_required = entry.IsWithheld(),
+       .on_progress = [&loop = loop_, on_progress](ReplayProgress progress) {
+         loop.PostTask([=, progress = std::move(progress)] { on_progress(progress); });
+       }});
+}
+
+void Auditor::AppendTokens(const RequestRecord& request, bool is_due, ReplayUpdate& update) {
+  size_t& sent_count = replays_.at(request.id).sent_token_count;
+  // The last token has no successor.
+  const size_t count = request.answer.size() - (request.IsFinished() ? 1 : 0);
+  if (request.answer.empty() || count <= sent_count || (!is_due && !request.IsFinished())) return;
+  if (!mirror_.VerifyRequest(*mirror_.GetState().FindRequest(request.id))) return;
+  update.appended_tokens[request.id].assign(
+      request.answer.begin() + std::exchange(sent_count, count), request.answer.begin() + count);
+}
+
+void Auditor::HandleProgress(const std::string& id, ReplayProgress progress) {
+  ReplayProgress& results = replays_.at(id).results;
+  results.is_impossible = progress.is_impossible;
+  if (progress.tokenized) results.tokenized = std::move(progress.tokenized);
+  results.samples.resize(progress.first_index);
+  std::ranges::move(progress.samples, std::back_inserter(results.samples));
+  CommitReports();
+}
+
+void Auditor::CommitReports() {
+  if (!committer_.IsIdle() || !mirror_.IsLoaded()) return;
+  const StationState& state = mirror_.GetState();
+  AuditTransaction transaction(options_, state, mirror_.GetRevision());
+  for (const auto& [id, replay] : replays_) {
+    const RequestEntry* entry = state.FindRequest(id);
+    if (transaction.IsFull() || entry == nullptr ||
+        !(entry->HasPendingAudit() || entry->IsWithheld())) {
+      continue;
+    }
+    const AuditReport report = CompareReplay(*entry->record, replay.results);
+    if (!IsNewReport(*entry, options_.coordinator_id, report)) continue;
+    if (!mirror_.VerifyRequest(*entry)) return;
+    if (report.finding > AuditReport::Finding::kConfirmed) {
+      spdlog::warn("the audit of request {} confirms only {} of {} tokens", id,
+                   report.matched_token_count, entry->record->answer.size());
+    }
+    transaction.AddReport(*entry, report);
+  }
+  if (peers_.IsAssigner()) SkipImpossibleAudits(transaction);
+  committer_.CommitTransaction(std::move(transaction).Finish());
+}
+
+void Auditor::SkipImpossibleAudits(AuditTransaction& transaction) const {
+  const StationState& state = mirror_.GetState();
+  const Digest& model_digest = state.GetMaintenance().model_digest;
+  // The oldest requests are those of a former model.
+  for (const auto& [order, entry] : state.GetPendingAudits()) {
+    if (transaction.IsFull() || model_digest == kNoModel ||
+        entry->record->model_digest == model_digest) {
+      break;
+    }
+    transaction.SkipAudit(*entry, "the station changed its model before the answer was audited");
+  }
+  for (const auto& [order, entry] : state.GetWithheldRequests()) {
+    const RequestRecord& request = *entry->record;
+    if (!request.IsFinished()) continue;
+    Duration timeout = options_.refusal_timeout;
+    if (!ChooseAuditors(request, peers_.GetViews(), /*is_overdue=*/true).empty())
+      timeout += 4 * options_.max_prefill_token_time * CountTokens(request);
+    if (loop_.GetTime() - entry->finish_time > timeout)
+      transaction.SkipAudit(*entry, "no two coordinators have audited the answer in time");
+  }
+}
+
+}  // namespace codedlm::coordinator

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "coordinator/control/audit/audit_writes.h"
+#include "coordinator/control/heartbeats/coordinator_monitor.h"
+#include "coordinator/control/state/committer.h"
+
+namespace codedlm::coordinator {
+
+// Has this coordinator's engine replay the requests that it should audit, and commits the reports.
+// It also applies the ledger's purges. All its durable state is in the store.
+class Auditor {
+ public:
+  // Receives the ids of the replays that run in idle time, whenever they change.
+  using ReplayListener = std::function<void(const std::vector<std::string>& request_ids)>;
+
+  // The references outlive this object, and `loop` also outlives the engine.
+  Auditor(const RequestLogOptions& options, EventLoop& loop, store::KeyValueStore& store,
+          Mirror& mirror, const CoordinatorMonitor& peers, LogCounters& counters,
+          ReplayListener on_replays_changed);
+
+  // Call before the generator learns of the change. A reload also restarts all replays.
+  void OnMirrorChanged(const ChangeSummary& summary, bool is_reload);
+  void RunTick();
+  AuditSummary GetSummary() const;
+
+ private:
+  struct Replay {
+    ReplayProgress results;  // From the answer's first token.
+    size_t sent_token_count = 0;
+    CallbackGuard guard;
+  };
+
+  void ApplyLedger();
+  bool IsStationBusy() const;
+  // With `may_substitute`, it also takes a request whose two auditors are overdue.
+  bool IsOwnAudit(const RequestEntry& entry, bool may_substitute) const;
+  // Returns the requests that this coordinator should replay, the most urgent first.
+  std::vector<const RequestEntry*> SelectRequests(bool is_idle) const;
+  std::vector<const RequestEntry*> SelectIdleRequests(bool may_start) const;
+  void UpdateReplays();
+  void StartReplay(const RequestEntry& entry, ReplayUpdate& update);
+  void AppendTokens(const RequestRecord& request, bool is_due, ReplayUpdate& update);
+  void HandleProgress(const std::string& id, ReplayProgress progress);
+  void CommitReports();
+  void SkipImpossibleAudits(AuditTransaction& transaction) const;
+
+  const RequestLogOptions& options_;
+  EventLoop& loop_;
+  Mirror& mirror_;
+  const CoordinatorMonitor& peers_;
+  ReplayListener on_replays_changed_;
+  Committer committer_;
+  std::map<std::string, Replay> replays_;
+  std::set<std::string> crashed_ids_;  // Their replays have crashed this coordinator.
+  TimePoint busy_time_;                // When the station last had other work.
+  TimePoint next_append_time_;
+  bool is_idle_ = false;  // As the engine knows it.
+};
+
+}  // namespace codedlm::coordinator

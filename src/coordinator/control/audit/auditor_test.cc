@@ -1,0 +1,327 @@
+#include <gmock/gmock.h>
+
+#include "coordinator/control/audit/audit_writes.h"
+#include "coordinator/control/log/log_fixture.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+// Stands between a replica's fake generator and its log, and computes its replays.
+struct FakeEngine final : GeneratorListener {
+  struct Replay {
+    ReplayJob job;
+    uint32_t token_count = 0;  // Of the answer.
+    uint32_t sample_count = 0;
+  };
+
+  void OnTokens(std::vector<GeneratedToken> tokens) override {
+    for (GeneratedToken& token : tokens) {
+      token.producer_mask = 1U << id | helper_mask;
+      if (token.answer_index == wrong_answer_index) token.token ^= 1;
+    }
+    log->OnTokens(std::move(tokens));
+  }
+  void OnStatus(GeneratorStatus status) override {
+    log->OnStatus(std::move(status));
+    for (auto& [request_id, replay] : replays) {
+      if (!is_stuck && (is_idle || replay.job.is_required)) ComputeSamples(replay);
+    }
+  }
+  void OnAccusation(Accusation /*accusation*/) override {}
+  void OnReplacementConnected(uint32_t /*slot*/, uint32_t /*generation*/) override {}
+
+  void UpdateReplays(const ReplayUpdate& update) {
+    for (const std::string& request_id : update.stopped_ids) replays.erase(request_id);
+    for (const ReplayJob& job : update.started_jobs) replays[job.request_id] = {job};
+    for (const auto& [request_id, tokens] : update.appended_tokens) {
+      if (replays.contains(request_id)) replays[request_id].token_count += tokens.size();
+    }
+    is_idle = update.is_station_idle;
+  }
+
+  // The body of a source has one token in each byte.
+  void ComputeSamples(Replay& replay) const {
+    const auto& [prompt, parameters] = replay.job.request;
+    ReplayProgress progress{.first_index = replay.sample_count};
+    if (const auto& source = replay.job.source)
+      progress.tokenized = {{source->body.begin(), source->body.end()}, parameters};
+    for (uint32_t& index = replay.sample_count; index <= replay.token_count; ++index) {
+      sampling::SampledToken& sample = progress.samples.emplace_back();
+      sample.token = ComputeFakeToken(parameters.sampling.seed, prompt.size() + index);
+      if (has_wrong_replays) sample.token ^= 2;
+      if (index + 1 == parameters.max_token_count)
+        sample.finish_reason = sampling::FinishReason::kLength;
+    }
+    if (!progress.samples.empty()) replay.job.on_progress(progress);
+  }
+
+  uint32_t id = 0;
+  RequestLog* log = nullptr;
+  std::shared_ptr<FailureCounts> failures;
+  std::map<std::string, Replay> replays;
+  bool is_idle = false;
+  bool is_stuck = false;
+  bool has_wrong_replays = false;
+  uint32_t helper_mask = 0;
+  std::optional<uint32_t> wrong_answer_index;
+};
+
+class AuditorTest : public RequestLogTest {
+ protected:
+  void StartAuditingStation(station::AuditMode mode = station::AuditMode::kIdle) {
+    options_.audit.mode = mode;
+    StartStation();
+    RestartAllReplicas();
+  }
+
+  void RestartAllReplicas() {
+    for (uint32_t id = 0; id < 3; ++id) KillReplica(id);
+    for (uint32_t id = 0; id < 3; ++id) StartAuditingReplica(id);
+    RunFor(5);
+  }
+
+  void StartAuditingReplica(uint32_t id) {
+    FakeEngine& engine = engines_[id];
+    engine.id = id;
+    engine.replays.clear();
+    options_.self_check_failures = engine.failures = std::make_shared<FailureCounts>();
+    options_.audit.update_replays = std::bind_front(&FakeEngine::UpdateReplays, &engine);
+    StartReplica(id);
+    engine.log = &GetLog(id);
+    GetGenerator(id).listener = &engine;
+  }
+
+  RequestRecord ReadRecord(const std::string& id) { return **GetRequest(reader_id_, id); }
+
+  RequestRecord AwaitAudit(const std::string& id) {
+    for (int count = 0; count < 3000 && ReadRecord(id).GetAuditState() == AuditState::kPending;
+         ++count) {
+      RunFor(0.1);
+    }
+    return ReadRecord(id);
+  }
+
+  std::vector<uint32_t> ListQuarantinedIds() {
+    RunFor(0.3);
+    std::vector<uint32_t> ids;
+    for (uint32_t id = 0; id < 3; ++id) {
+      if (GetLog(reader_id_).GetStationStatus().coordinators[id].is_quarantined) ids.push_back(id);
+    }
+    return ids;
+  }
+
+  void ExpectRightCorrection(const RequestRecord& failed, const RequestSpec& spec) {
+    ASSERT_EQ(failed.audit.state, AuditState::kFailed);
+    const RequestRecord correction = AwaitAudit(failed.audit.correction_id);
+    EXPECT_EQ(correction.audit.state, AuditState::kPassed);
+    EXPECT_EQ(correction.answer, ComputeFakeAnswer(spec));
+    EXPECT_EQ(correction.spec.prompt, spec.prompt);
+    EXPECT_EQ(correction.spec.user, spec.user);
+  }
+
+  std::array<FakeEngine, 3> engines_;
+  uint32_t reader_id_ = 2;  // An idle station gives its first request to coordinator 0.
+};
+
+TEST_F(AuditorTest, AuditWaitsForIdleTimeAndYieldsBeforeARequestStarts) {
+  StartAuditingStation();
+  const std::string long_id = SubmitRequest(0, MakeSpec(1000));
+  const std::string id = SubmitRequest(0, MakeSpec(5));
+  RunFor(8);
+  EXPECT_EQ(ReadRecord(id).audit.state, AuditState::kPending);
+  EXPECT_EQ(GetLog(1).GetStationStatus().audits.pending_count, 1);
+  EXPECT_GT(GetLog(1).GetStationStatus().audits.longest_wait, std::chrono::seconds(7));
+  for (const FakeEngine& engine : engines_) EXPECT_THAT(engine.replays, IsEmpty());
+
+  EXPECT_EQ(AwaitAudit(id).audit.state, AuditState::kPassed);
+  EXPECT_EQ(AwaitAudit(long_id).audit.reports.size(), 2);
+  EXPECT_EQ(GetLog(reader_id_).GetStationStatus().audits.pending_count, 0);
+  ASSERT_TRUE(engines_[1].is_idle);
+  StartSubmission(1, MakeSpec(5));
+  ASSERT_TRUE(RunUntil([&] { return !GetGenerator(0).jobs.empty(); }));
+  EXPECT_FALSE(engines_[0].is_idle || engines_[1].is_idle);
+}
+
+TEST_F(AuditorTest, PendingAuditSurvivesRestartsAndNeedsOnlyTwoCoordinators) {
+  StartAuditingStation();
+  for (FakeEngine& engine : engines_) engine.is_stuck = true;
+  const std::string id = SubmitRequest(0, MakeSpec(5));
+  RunFor(5);
+  RestartAllReplicas();
+  KillReplica(1);
+  ASSERT_EQ(ReadRecord(id).audit.state, AuditState::kPending);
+  for (FakeEngine& engine : engines_) engine.is_stuck = false;
+  EXPECT_EQ(AwaitAudit(id).audit.state, AuditState::kPassed);
+}
+
+TEST_F(AuditorTest, OwnerSubstitutesForAnAuditorThatNeverReports) {
+  StartAuditingStation();
+  engines_[1].is_stuck = true;
+  EXPECT_EQ(AwaitAudit(SubmitRequest(0, MakeSpec(5))).audit.state, AuditState::kPassed);
+  EXPECT_THAT(ListQuarantinedIds(), IsEmpty());
+}
+
+TEST_F(AuditorTest, ReplayThatHasCrashedACoordinatorDoesNotRunThereAgain) {
+  StartAuditingStation();
+  engines_[1].is_stuck = true;
+  const std::string id = SubmitRequest(0, MakeSpec(5));
+  ASSERT_TRUE(RunUntil([&] { return !engines_[1].replays.empty(); }));
+  crash_reports_[1].WriteReport(1);
+  KillReplica(1);
+  engines_[1].is_stuck = false;
+  StartAuditingReplica(1);
+  engines_[0].is_stuck = true;
+  RunFor(10);
+  EXPECT_EQ(ReadRecord(id).audit.reports[1].finding, AuditReport::Finding::kImpossible);
+  engines_[0].is_stuck = false;
+  EXPECT_EQ(AwaitAudit(id).audit.state, AuditState::kPassed);
+}
+
+TEST_F(AuditorTest, FaultyOwnerIsQuarantinedUntilTheAdministratorReleasesIt) {
+  StartAuditingStation();
+  engines_[0].wrong_answer_index = 3;
+  const RequestSpec spec = MakeSpec(8);
+  const std::string id = SubmitRequest(1, spec);
+  const RequestRecord failed = AwaitAudit(id);
+  EXPECT_THAT(failed.audit.reason, HasSubstr("index 3"));
+  EXPECT_EQ(failed.answer[3], ComputeFakeAnswer(spec)[3] ^ 1) << "the streamed token stays";
+  ExpectRightCorrection(failed, spec);
+
+  RestartAllReplicas();
+  EXPECT_EQ(ListQuarantinedIds(), std::vector<uint32_t>{0});
+  EXPECT_EQ(engines_[1].failures->GetCount(0), 1);
+  EXPECT_TRUE(engines_[1].failures->IsDistrusted(0));
+  EXPECT_EQ(GetLog(1).GetStationStatus().coordinators[0].self_check_failure_count, 0);
+  EXPECT_EQ(AwaitReply(StartSubmission(0, spec)).GetStatus().GetCode(), StatusCode::kUnavailable);
+  // An impaired coordinator would get the requests of paused ones.
+  for (const uint32_t other_id : {1, 2}) GetGenerator(other_id).status.pause_reason = "paused";
+  RunFor(2);
+  const std::string held_id = SubmitRequest(1, spec);
+  RunFor(5);
+  SetPauseReason("");
+  EXPECT_EQ(AwaitAudit(held_id).audit.state, AuditState::kPassed);
+  EXPECT_THAT(GetGenerator(0).started_ids, IsEmpty());
+
+  EXPECT_TRUE(AwaitResult<Status>([&](auto on_done) {
+                GetLog(1).CommitCommand({"quarantine"},
+                                        MakeQuarantineRelease(0, GetLog(1).GetRevision()), on_done);
+              }).IsOk());
+  EXPECT_THAT(ListQuarantinedIds(), IsEmpty());
+  EXPECT_FALSE(engines_[1].failures->IsDistrusted(0));
+}
+
+TEST_F(AuditorTest, FaultyAuditorIsOutvoted) {
+  StartAuditingStation();
+  engines_[1].has_wrong_replays = true;
+  EXPECT_EQ(AwaitAudit(SubmitRequest(0, MakeSpec(5))).audit.state, AuditState::kPassed);
+  EXPECT_EQ(ListQuarantinedIds(), std::vector<uint32_t>{1});
+}
+
+TEST_F(AuditorTest, DisagreementWaitsForTheThirdCoordinator) {
+  StartAuditingStation();
+  engines_[0].has_wrong_replays = true;
+  KillReplica(1);
+  RunFor(3);
+  const std::string id = SubmitRequest(0, MakeSpec(5));
+  RunFor(200);
+  EXPECT_EQ(ReadRecord(id).audit.state, AuditState::kPending);
+  EXPECT_THAT(ListQuarantinedIds(), IsEmpty());
+  StartAuditingReplica(1);
+  EXPECT_EQ(AwaitAudit(id).audit.state, AuditState::kPassed);
+  EXPECT_EQ(ListQuarantinedIds(), std::vector<uint32_t>{0});
+}
+
+TEST_F(AuditorTest, OwnerIsNotBlamedForAnAnswerWithAHelper) {
+  StartAuditingStation();
+  engines_[0].wrong_answer_index = 0;
+  engines_[0].helper_mask = 0b010;
+  const RequestSpec spec = MakeSpec(5);
+  const std::string id = SubmitRequest(0, spec);
+  RunFor(1);
+  engines_[0].wrong_answer_index.reset();
+  ExpectRightCorrection(AwaitAudit(id), spec);
+  EXPECT_THAT(ListQuarantinedIds(), IsEmpty());
+  EXPECT_TRUE(GetLog(2).GetStationStatus().audits.is_cache_separated);
+  EXPECT_EQ(engines_[2].failures->ListCounts(), (std::vector<uint32_t>{1, 1}));
+  EXPECT_TRUE(engines_[0].failures->IsDistrusted(1));
+}
+
+TEST_F(AuditorTest, WrongTokenizationBlamesItsCoordinatorAndIsCorrected) {
+  StartAuditingStation();
+  RequestSpec spec = MakeSpec(5);
+  spec.source = std::make_shared<RequestSource>(RequestSource{.body = "AB", .coordinator_id = 1});
+  const RequestRecord failed = AwaitAudit(SubmitRequest(1, spec));
+  EXPECT_EQ(failed.spec.source, nullptr) << "the store no longer needs the body";
+  spec.prompt = {'A', 'B'};
+  ExpectRightCorrection(failed, spec);
+  EXPECT_EQ(ListQuarantinedIds(), std::vector<uint32_t>{1});
+}
+
+TEST_F(AuditorTest, CancelledAnswerIsAuditedUnlessItIsEmpty) {
+  StartAuditingStation();
+  const auto cancel_after = [&](double seconds) {
+    const std::string id = SubmitRequest(0, MakeSpec(1000));
+    RunFor(seconds);
+    GetLog(0).CancelRequest(id, [](const auto&) {});
+    return AwaitAudit(id).GetAuditState();
+  };
+  EXPECT_EQ(cancel_after(1), AuditState::kPassed);
+  GetGenerator(0).is_prefilling = true;
+  EXPECT_EQ(cancel_after(1), AuditState::kSkipped);
+}
+
+TEST_F(AuditorTest, RequiredAuditStreamsOnlyConfirmedTokens) {
+  StartAuditingStation(station::AuditMode::kOff);
+  EXPECT_EQ(AwaitAudit(SubmitRequest(0, MakeSpec(5))).audit.state, AuditState::kSkipped);
+  RunFor(1);
+  RequestSpec spec = MakeSpec(500);
+  spec.requires_audit = true;
+  const Stream& stream = OpenStream(2, SubmitRequest(0, spec));
+  ASSERT_TRUE(RunUntil([&] { return stream.tokens.size() > 100; }));
+  EXPECT_FALSE(GetGenerator(0).jobs.empty()) << "tokens stream while the owner still decodes";
+  ExpectFullAnswer(stream, spec);
+
+  engines_[0].wrong_answer_index = 250;
+  const std::string id = SubmitRequest(1, spec);
+  const Stream& failed_stream = OpenStream(2, id);
+  ASSERT_TRUE(RunUntil([&] { return failed_stream.outcome.has_value(); }));
+  EXPECT_EQ(failed_stream.outcome, RequestState::kRefused);
+  std::vector<TokenId> expected = ComputeFakeAnswer(spec);
+  expected.resize(250);
+  EXPECT_EQ(failed_stream.tokens, expected);
+  EXPECT_EQ(ReadRecord(id).answer, expected);
+  ExpectRightCorrection(ReadRecord(id), spec);
+}
+
+TEST_F(AuditorTest, WithheldAnswerCanBeCancelledAndIsRefusedWithoutAuditors) {
+  StartAuditingStation(station::AuditMode::kRequired);
+  for (FakeEngine& engine : engines_) engine.is_stuck = true;
+  const std::string cancelled_id = SubmitRequest(0, MakeSpec(5));
+  const Stream& stream = OpenStream(2, SubmitRequest(0, MakeSpec(5)));
+  RunFor(5);
+  EXPECT_EQ(ReadRecord(cancelled_id).state, RequestState::kRunning);
+  const auto cancelled = AwaitResult<Result<SharedRequest>>(
+      [&](auto on_done) { GetLog(1).CancelRequest(cancelled_id, on_done); });
+  EXPECT_EQ((*cancelled)->state, RequestState::kCancelled);
+  EXPECT_THAT((*cancelled)->answer, IsEmpty());
+  ASSERT_TRUE(RunUntil([&] { return stream.outcome.has_value(); }));
+  EXPECT_EQ(stream.outcome, RequestState::kRefused);
+  EXPECT_THAT(stream.tokens, IsEmpty());
+}
+
+TEST_F(AuditorTest, SoleCoordinatorSkipsAuditsAndRejectsARequiredOne) {
+  options_.audit.mode = station::AuditMode::kIdle;
+  StartStation(1);
+  reader_id_ = 0;
+  RequestSpec spec = MakeSpec(5);
+  EXPECT_EQ(ReadRecord(SubmitRequest(0, spec)).audit.state, AuditState::kSkipped);
+  spec.requires_audit = true;
+  EXPECT_EQ(AwaitReply(StartSubmission(0, spec)).GetStatus().GetCode(),
+            StatusCode::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace codedlm::coordinator
