@@ -94,6 +94,7 @@ def test_export_identifies_each_request_and_the_reference_replays_it(page, repli
     complete_turn(page, "Hello")
     click_button(page, "Continue")
     wait_for_outcome(page, "40 tokens")
+    expect(page.locator(".audit")).to_have_text("Audit passed")
     [turn] = export_turns(page)
     requests = turn["requests"]
     replays = compute_reference_answers(page_model, [request["request"] for request in requests])

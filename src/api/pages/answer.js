@@ -116,6 +116,7 @@ async function readFromCurrentCoordinator(client, route, conversation, onChange)
     route.recordSuccess();
     request.peerOrigin = route.isAtPeer ? route.origin : undefined;
     request.id = response.headers.get("X-Request-Id");
+    request.audit = "pending";
     request.modelDigest = response.headers.get("X-Model-Digest");
     turn.notice = "";
     onChange();

@@ -1,9 +1,11 @@
 import {readAnswer} from "./answer.js";
+import {followAudits} from "./audit.js";
 import {sleep} from "./client.js";
 import {addTurn, continueLastTurn, createConversation, getOpenTurn, retryLastTurn} from "./conversation.js";
 import {exportConversation} from "./conversation_export.js";
 import {ConversationStore} from "./conversation_store.js";
 import {createElement, getElement, signIn} from "./page.js";
+import {deleteReceipts} from "./receipt_store.js";
 import {TurnView, createButton} from "./turn_view.js";
 
 const SHOWN_ID_ITEM = "codedlm.shown-conversation";
@@ -22,7 +24,11 @@ let isTurnRefused = false;
 
 const TURN_ACTIONS = {
   onContinue: () => startAnswer(continueLastTurn),
-  onRetry: () => startAnswer(retryLastTurn),
+  onRetry: () =>
+    startAnswer((conversation) => {
+      deleteReceipts(conversation.turns.at(-1).requests);
+      retryLastTurn(conversation);
+    }),
   onEdit: () => {
     const input = getElement("question");
     input.value = [shownConversation.turns.at(-1).question, input.value].filter(Boolean).join("\n");
@@ -74,13 +80,23 @@ function showConversation(conversation = createConversation()) {
   scrollToAnswer();
 }
 
-// An answer is read to its end even while another conversation is shown.
-function readOpenTurn(conversation) {
+function readAudits(conversation) {
+  const isCurrent = () => store.findConversation(conversation.id) === conversation;
+  followAudits(client, conversation, isCurrent, (isCorrected) => {
+    isCorrected ? store.saveRevision(conversation) : store.saveProgress(conversation);
+    if (conversation === shownConversation) turnViews.forEach((view) => view.renderTurn(view === turnViews.at(-1)));
+  });
+}
+
+// An answer and its audit are read to their end even while another conversation is shown.
+async function readOpenTurn(conversation) {
+  readAudits(conversation);
   if (!getOpenTurn(conversation)) return;
-  readAnswer(client, conversation, () => {
+  await readAnswer(client, conversation, () => {
     store.saveProgress(conversation);
     if (conversation === shownConversation) renderConversation();
   });
+  readAudits(conversation);
 }
 
 function handleReplacedConversation(id) {

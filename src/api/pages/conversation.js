@@ -8,6 +8,7 @@
 //   outcome                       null, "stop", "length" or "incomplete"
 //   notice                        why the answer is waiting or incomplete
 //   isStopRequested               whether the user has asked to cancel
+//   failedAnswers                 the texts that were shown, and then failed their audit
 //
 // A request has:
 //   idempotencyKey                makes a repeated submission resolve to the same request
@@ -18,6 +19,10 @@
 //   continuation                  while the turn is open: with which a peer station can continue it
 //   peerOrigin                    the coordinator that served it last, if that is another station's
 //   stationNames                  where the finished answer was computed, if the station has peers
+//   answerOffset, reasoningOffset where its text starts in the turn
+//   audit                         "pending", "passed", "failed" or "skipped", once it is acknowledged
+//   hasReceipt                    whether receipt_store.js has its receipt
+//   correctionId                  after a failed audit: the request that is computing the right answer
 
 export function drawIdentifier() {
   return crypto.getRandomValues(new Uint32Array(4)).join("-");
@@ -44,16 +49,21 @@ export function getOpenTurn({turns}) {
   return turns.find((turn) => !turn.outcome);
 }
 
-// An incomplete turn is left out of later prompts, so the model never builds on a broken answer.
-function isUsableAsHistory({outcome, answer}) {
-  return outcome !== "incomplete" && answer !== "";
+export function hasFailedAudit({requests}) {
+  return requests.some(({audit}) => audit === "failed");
+}
+
+// Such a turn is left out of later prompts, so the model never builds on a broken answer.
+function isUsableAsHistory(turn) {
+  return turn.outcome !== "incomplete" && turn.answer !== "" && !hasFailedAudit(turn);
 }
 
 function addRequest(turn, firstTurnIndex) {
   const {requests} = turn;
   // Two tabs that continue the same answer derive the same key, and so share one request.
   const key = requests.length > 0 ? `${requests[0].idempotencyKey}-${requests.length}` : drawIdentifier();
-  requests.push(createRequest(key, firstTurnIndex));
+  const offsets = {answerOffset: turn.answer.length, reasoningOffset: turn.reasoning.length};
+  requests.push({...createRequest(key, firstTurnIndex), ...offsets});
   Object.assign(turn, {outcome: null, notice: "Sending", isStopRequested: false});
 }
 
@@ -73,6 +83,20 @@ export function continueLastTurn({turns}) {
   const member = turn.answer ? "answer" : "reasoning";
   if (turn.outcome === "length") turn[member] = turn[member].replace(/\ufffd$/, "");
   addRequest(turn, turn.requests.at(-1).firstTurnIndex);
+}
+
+// Replaces the text of `request`, and of those that continue it, with that of the station's `record`.
+export function applyCorrection(turn, request, record) {
+  const {answerOffset = 0, reasoningOffset = 0} = request;
+  if (turn.answer) turn.failedAnswers = [...(turn.failedAnswers ?? []), turn.answer];
+  turn.answer = turn.answer.slice(0, answerOffset) + record.text;
+  turn.reasoning = turn.reasoning.slice(0, reasoningOffset) + (record.reasoning_content ?? "");
+  Object.assign(turn, {outcome: record.finish_reason, notice: ""});
+  const correction = {...request, id: record.id, tokenCount: record.token_ids.length, stationNames: record.computed_at};
+  const earlierRequests = turn.requests.slice(0, turn.requests.indexOf(request));
+  turn.requests = [...earlierRequests, {...correction, audit: "pending", correctionId: undefined}];
+  // A later continuation has another body than the one that followed the wrong text.
+  turn.requests[0].idempotencyKey = record.id;
 }
 
 function measureProgress({revision, turns}) {

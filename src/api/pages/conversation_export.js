@@ -2,6 +2,7 @@
 
 import {ApiError} from "./client.js";
 import {createElement} from "./page.js";
+import {loadReceipt} from "./receipt_store.js";
 
 // Returns the records that the station still has, by request id. An export needs no station.
 async function fetchRecords(client, {turns}) {
@@ -16,7 +17,8 @@ async function fetchRecords(client, {turns}) {
   return records;
 }
 
-function formatRequest(request, record) {
+async function formatRequest(request, record) {
+  const receipt = JSON.parse((await loadReceipt(request.id)) ?? "null");
   return {
     id: request.id,
     seed: request.seed ?? record?.seed ?? null,
@@ -26,21 +28,32 @@ function formatRequest(request, record) {
     completion_tokens: request.tokenCount,
     request: record?.request ?? null,
     token_ids: record?.token_ids ?? null,
+    audit: request.audit ?? null,
+    receipt,
+  };
+}
+
+export function downloadJson(fileName, text) {
+  const href = URL.createObjectURL(new Blob([text], {type: "application/json"}));
+  createElement("a", {href, download: fileName}).click();
+}
+
+async function formatTurn({question, reasoning, answer, outcome, notice, requests}, records) {
+  const acknowledged = requests.filter(({id}) => id);
+  return {
+    question,
+    reasoning,
+    answer,
+    outcome,
+    error: outcome === "incomplete" ? notice : null,
+    requests: await Promise.all(acknowledged.map((request) => formatRequest(request, records.get(request.id)))),
   };
 }
 
 export async function exportConversation(client, conversation) {
   const records = await fetchRecords(client, conversation);
   const exportTime = new Date().toISOString();
-  const turns = conversation.turns.map(({question, reasoning, answer, outcome, notice, requests}) => ({
-    question,
-    reasoning,
-    answer,
-    outcome,
-    error: outcome === "incomplete" ? notice : null,
-    requests: requests.filter(({id}) => id).map((request) => formatRequest(request, records.get(request.id))),
-  }));
+  const turns = await Promise.all(conversation.turns.map((turn) => formatTurn(turn, records)));
   const text = JSON.stringify({format: "codedlm-chat", version: 1, exported_at: exportTime, turns}, null, 1);
-  const href = URL.createObjectURL(new Blob([text], {type: "application/json"}));
-  createElement("a", {href, download: `codedlm-chat-${exportTime.slice(0, 10)}.json`}).click();
+  downloadJson(`codedlm-chat-${exportTime.slice(0, 10)}.json`, text);
 }

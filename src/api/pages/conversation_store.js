@@ -2,6 +2,7 @@
 
 import {tryStoreItem} from "./client.js";
 import {compareProgress, createRequest, getOpenTurn} from "./conversation.js";
+import {deleteReceipts} from "./receipt_store.js";
 
 const ITEM_PREFIX = "codedlm.conversation.v2.";
 const VERSION_1_ITEM = "codedlm.turns.v1";
@@ -83,7 +84,8 @@ export class ConversationStore {
     isStale ? this.#loadConversation(conversation.id) : this.#writeConversation(conversation);
   }
 
-  deleteConversation({id}) {
+  deleteConversation({id, turns}) {
+    deleteReceipts(turns.flatMap(({requests}) => requests));
     localStorage.removeItem(ITEM_PREFIX + id);
     this.#conversations.delete(id);
     this.#unsavedIds.delete(id);

@@ -1,7 +1,10 @@
 // The elements of one question and its answer.
 
+import {hasFailedAudit} from "./conversation.js";
+import {downloadJson} from "./conversation_export.js";
 import {renderMarkdown} from "./markdown.js";
 import {createElement} from "./page.js";
+import {loadReceipt} from "./receipt_store.js";
 
 const MAX_SHORT_QUESTION_LENGTH = 400;
 const MAX_SHORT_QUESTION_LINE_COUNT = 8;
@@ -21,6 +24,19 @@ function describeTurn({outcome, notice, answer, reasoning, requests}) {
   if (outcome === "incomplete") return ["incomplete", `Incomplete: ${notice}`];
   if (notice) return ["paused", notice];
   return ["pending", reasoning && !answer ? "Reasoning" : "Answering"];
+}
+
+function describeAudit(turn) {
+  const {outcome, requests, failedAnswers} = turn;
+  if (hasFailedAudit(turn)) {
+    const advice = requests.some(({correctionId}) => correctionId) ? "The right answer is being computed." : "Ask again.";
+    return `Audit failed: a faulty board changed this answer. Do not use it. ${advice}`;
+  }
+  const audits = new Set(requests.filter(({id}) => id).map(({audit}) => audit));
+  const correction = failedAnswers ? "Corrected: the first answer failed its audit. " : "";
+  if (!outcome || audits.size === 0 || audits.has(undefined)) return correction;
+  if (audits.has("pending")) return `${correction}Audit pending`;
+  return correction + (audits.has("skipped") ? "Not audited" : "Audit passed");
 }
 
 function describeDroppedTurns({requests}) {
@@ -54,6 +70,14 @@ export class TurnView {
   );
   #answerText = createElement("div", {className: "answer-text markdown", dir: "auto"});
   #badge = createElement("div", {className: "badge"});
+  #audit = createElement("p", {className: "audit note", role: "status"});
+  #failedText = createElement("div", {className: "question-text", dir: "auto"});
+  #failedAnswers = createElement(
+    "details",
+    {className: "failed-answers note"},
+    createElement("summary", {}, "The answer that failed"),
+    this.#failedText,
+  );
   #buttons;
   #card;
 
@@ -61,31 +85,45 @@ export class TurnView {
     this.turn = turn;
     this.#buttons = {
       copy: createButton("Copy", () => this.#copyAnswer()),
+      receipt: createButton("Receipt", () => this.#downloadReceipts()),
       continue: createButton("Continue", onContinue),
       retry: createButton("Retry", onRetry),
       edit: createButton("Edit", onEdit),
     };
     const actions = createElement("div", {className: "turn-actions"}, ...Object.values(this.#buttons));
-    this.#card = createElement("div", {}, this.#reasoning, this.#answerText, this.#badge, this.#droppedTurns, actions);
+    const notes = [this.#badge, this.#audit, this.#failedAnswers, this.#droppedTurns];
+    this.#card = createElement("div", {}, this.#reasoning, this.#answerText, ...notes, actions);
     this.element = createElement("article", {className: "turn"}, createQuestionElement(turn.question), this.#card);
   }
 
   renderTurn(isLastTurn) {
-    const {answer, reasoning, outcome} = this.turn;
+    const {answer, reasoning, outcome, requests, failedAnswers} = this.turn;
+    const hasFailed = hasFailedAudit(this.turn);
     const [tone, description] = describeTurn(this.turn);
     renderMarkdown(this.#reasoningText, reasoning);
     renderMarkdown(this.#answerText, answer);
     this.#reasoning.hidden = !reasoning;
     this.#droppedTurns.textContent = describeDroppedTurns(this.turn);
-    this.#card.className = `answer card stack ${tone}`;
+    this.#card.className = `answer card stack ${hasFailed ? "incomplete audit-failed" : tone}`;
+    this.#audit.textContent = describeAudit(this.turn);
+    this.#failedAnswers.hidden = !failedAnswers;
+    this.#failedText.textContent = failedAnswers?.join("\n\n") ?? "";
     this.#badge.textContent = description;
     this.element.ariaBusy = !outcome;
 
     const isChangeable = isLastTurn && outcome;
     this.#buttons.copy.hidden = !(outcome && answer);
-    this.#buttons.continue.hidden = !(isChangeable && outcome !== "stop" && (answer || reasoning));
+    this.#buttons.receipt.hidden = !requests.every(({hasReceipt}) => hasReceipt);
+    this.#buttons.continue.hidden = !(isChangeable && !hasFailed && outcome !== "stop" && (answer || reasoning));
     this.#buttons.retry.hidden = !isChangeable;
     this.#buttons.edit.hidden = !(isChangeable && outcome === "incomplete");
+  }
+
+  async #downloadReceipts() {
+    for (const {id} of this.turn.requests) {
+      const text = await loadReceipt(id);
+      if (text) downloadJson(`codedlm-receipt-${id}.json`, text);
+    }
   }
 
   async #copyAnswer() {

@@ -1,0 +1,56 @@
+"""The chat page with a coordinator that miscomputes."""
+
+import json
+
+from page_support import (
+    assert_no_horizontal_overflow,
+    click_button,
+    complete_turn,
+    fix_answer_length,
+    open_page,
+)
+from playwright.sync_api import expect
+
+from audit_support import run_verify, start_miscomputing
+from health_support import SMALL_STATION
+
+
+def download_json(page, button_name):
+    with page.expect_download() as download:
+        click_button(page, button_name)
+    return json.loads(download.value.path().read_text())
+
+
+def test_failed_answer_is_shown_beside_the_right_one_with_its_receipt(
+    page, launch_station, tiny_model, tmp_path
+):
+    station = launch_station(*SMALL_STATION)
+    start_miscomputing(station, 0, "always")  # It gets the first request of an idle station.
+    replica = station.replicas[1]
+    open_page(page, replica)
+    fix_answer_length(page, 200)
+    complete_turn(page, "Hello")
+    expect(page.locator(".audit")).to_have_text("Audit pending")
+    wrong_answer = page.locator(".answer-text").inner_text()
+    unaudited_export = download_json(page, "Export")
+
+    page.reload()
+    expect(page.locator(".audit")).to_have_text(
+        "Corrected: the first answer failed its audit. Audit passed"
+    )
+    expect(page.locator(".failed-answers div")).to_have_text(wrong_answer)
+    assert_no_horizontal_overflow(page)
+
+    page.context.set_offline(True)
+    receipt = download_json(page, "Receipt")
+    assert receipt["text"] == page.locator(".answer-text").inner_text() != wrong_answer
+    export = download_json(page, "Export")
+    assert run_verify(receipt, tiny_model, tmp_path).returncode == 0
+    assert run_verify(export, tiny_model, tmp_path).returncode == 0
+    for edit, cause in [
+        ({"answer": wrong_answer}, "'answer' differs"),
+        ({"question": "Goodbye"}, "'question' is not in the prompt"),
+        (unaudited_export["turns"][0], "has no receipt"),
+    ]:
+        result = run_verify(export | {"turns": [export["turns"][0] | edit]}, tiny_model, tmp_path)
+        assert (result.returncode, cause in result.stdout) == (1, True)
