@@ -29,6 +29,7 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 - [arithmetic-version-2](arithmetic-version-2.md): the blockwise down input, its compatibility, and the accuracy of the narrow cache
 - [wavefront-accuracy](wavefront-accuracy.md): activation steps that are known before the whole row is
 - [self-check](self-check.md): a flipped bit in a coordinator's code
+- [audit](audit.md): two replays of every answer, and whom a wrong one blames
 - [model-memory](model-memory.md): keeping embeddings and source matrices out of memory
 - [text](text.md): tokenizers and chat templates
 
