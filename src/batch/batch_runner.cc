@@ -11,11 +11,12 @@ namespace {
 constexpr Duration kRunnerTickInterval = std::chrono::milliseconds(500);
 constexpr Duration kLineRetryDelay = std::chrono::seconds(2);
 
-// A refusal, a cancellation and a model change each end a request, whatever its body is.
+// Each of these errors ends a request, whatever its body is.
 bool NeedsNewRequest(const LineResponse& response) {
   const Result<Json> body = ParseJsonObject(response.status == 200 ? "{}" : response.body);
   const Json code = body.IsOk() ? GetMember(GetMember(*body, "error"), "code") : Json();
-  return code == "request_refused" || code == "request_cancelled" || code == "model_changed";
+  return code == "request_refused" || code == "request_cancelled" || code == "model_changed" ||
+         code == "audit_failed";
 }
 
 // A 403 follows a revocation, which also cancels the batch.

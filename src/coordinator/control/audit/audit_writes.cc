@@ -97,6 +97,7 @@ void AuditTransaction::AddCorrection(RequestRecord& request,
                                      .is_required = request.audit.is_required,
                                      .correction_depth = request.audit.correction_depth + 1}};
   correction.spec.is_bound_to_connection = false;
+  correction.spec.batch_id.clear();  // The end of the batch would cancel it.
   if (agreed_report && agreed_report->finding == AuditReport::Finding::kWrongPrompt) {
     if (agreed_report->tokenized.prompt.empty()) return;
     correction.spec.prompt = agreed_report->tokenized.prompt;
