@@ -74,6 +74,7 @@ TEST(SamplerTest, TopPEqualsASearchOfTheSortedWeights) {
     auto threshold = sorted.begin();
     for (uint64_t mass = *threshold; mass <= total * sampling.top_p / kOne;) mass += *++threshold;
     std::vector<uint64_t> sums;
+    sums.reserve(weights.size());
     for (const uint32_t weight : weights)
       sums.push_back((sums.empty() ? 0 : sums.back()) + (weight >= *threshold ? weight : 0));
     const auto target = static_cast<uint64_t>(
