@@ -40,6 +40,13 @@ def test_measures_print_figures_and_check_answers(tiny_model):
     assert re.search(r"^  CPU of the busiest owner +\d", result.stdout, re.MULTILINE)
 
 
+def test_audit_measure_interrupts_an_idle_time_audit(tiny_model):
+    variant = "--devices 4 -k 2 -f 1 --coordinator-option audit=idle"
+    result = run_benchmark(tiny_model, "audit:200", "--no-faults", "--variant", variant)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert re.search(r"passed \S+ s later; during an audit: first token", result.stdout)
+
+
 def test_kept_station_forgets_its_liars_and_saved_answers_are_checked_later(tiny_model, tmp_path):
     histories = tmp_path / "histories"
     options = ["--directory", tmp_path / "station", "--histories", histories]

@@ -20,6 +20,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from benchmark_tool import rooflines
+from benchmark_tool.audits import make_audit_options
 from benchmark_tool.board import measure_board
 from benchmark_tool.emulation import add_emulation_arguments, emulate_hardware, make_thread_options
 from benchmark_tool.kept_station import reset_station
@@ -146,7 +147,7 @@ def measure_variant(variant: str, arguments: argparse.Namespace) -> list[RunHist
     parser = argparse.ArgumentParser(prog="scripts/benchmark --variant", allow_abbrev=False)
     add_emulation_arguments(parser)
     emulation, up_arguments = parser.parse_known_args(["--faulty-devices", *shlex.split(variant)])
-    up_arguments[:0] = make_thread_options(emulation)
+    up_arguments[:0] = make_thread_options(emulation) + make_audit_options()
     if arguments.scale_memory:
         up_arguments[:0] = make_memory_options(arguments.model, arguments.preset, up_arguments)
     if "--pin-cores" not in up_arguments:
