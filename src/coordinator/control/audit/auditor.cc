@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "coordinator/control/audit/audit_rules.h"
 
@@ -16,6 +17,17 @@ constexpr Duration kAppendInterval = std::chrono::seconds(1);
 
 size_t CountTokens(const RequestRecord& request) {
   return request.spec.prompt.size() + request.answer.size();
+}
+
+// Lower for a request that is audited earlier.
+size_t RankAudit(const RequestRecord& request, uint32_t quarantined_mask) {
+  if (IsSuspicious(request, quarantined_mask)) return 0;
+  return request.spec.is_background ? 2 : 1;
+}
+
+// Whether its replays also run beside answers.
+bool IsUrgent(const RequestEntry& entry) {
+  return entry.IsWithheld() && !entry.record->spec.is_background;
 }
 
 // The progress of a replay is stored only while it releases tokens. A final report never changes.
@@ -85,23 +97,30 @@ void Auditor::ApplyLedger() {
 }
 
 // The mirror shows a new request before any engine has it. Only the heartbeats show hosted jobs.
+// A batch can run for hours, so background requests do not count.
 bool Auditor::IsStationBusy() const {
-  return std::ranges::any_of(mirror_.GetState().GetActiveRequests(),
-                             [](const auto& request) {
-                               return request.second->assignment.owner_id ||
-                                      request.second->assignment_revision == 0;
-                             }) ||
-         std::ranges::any_of(peers_.GetViews(), [](const CoordinatorView& view) {
-           return view.report.generator.running_job_count > 0;
-         });
+  for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
+    const bool is_new = entry->assignment_revision == 0;
+    if (!entry->record->spec.is_background && (is_new || entry->assignment.owner_id)) return true;
+  }
+  return std::ranges::any_of(peers_.GetViews(), [](const CoordinatorView& view) {
+    return std::ranges::any_of(view.report.generator.peer_stations,
+                               &PeerStationReport::hosted_job_count);
+  });
+}
+
+Duration Auditor::GetWaitTime(const RequestEntry& entry) const {
+  if (!entry.record->IsFinished()) return {};
+  return loop_.GetTime() -
+         (IsUrgent(entry) ? entry.finish_time : std::max(entry.finish_time, busy_time_));
 }
 
 bool Auditor::IsOwnAudit(const RequestEntry& entry, bool may_substitute) const {
   const RequestRecord& request = *entry.record;
   if (!request.IsFinished() && !request.owner_id) return false;
   const bool is_overdue =
-      may_substitute && request.IsFinished() &&
-      loop_.GetTime() - std::max(entry.finish_time, entry.IsWithheld() ? TimePoint() : busy_time_) >
+      may_substitute &&
+      GetWaitTime(entry) >
           options_.refusal_timeout / 2 + options_.max_prefill_token_time * CountTokens(request);
   const std::vector<uint32_t> ids = ChooseAuditors(request, peers_.GetViews(), is_overdue);
   return std::ranges::count(ids, options_.coordinator_id) > 0;
@@ -110,7 +129,7 @@ bool Auditor::IsOwnAudit(const RequestEntry& entry, bool may_substitute) const {
 std::vector<const RequestEntry*> Auditor::SelectRequests(bool is_idle) const {
   std::vector<const RequestEntry*> entries;
   for (const auto& [order, entry] : mirror_.GetState().GetWithheldRequests()) {
-    if (IsOwnAudit(*entry, /*may_substitute=*/true)) entries.push_back(entry);
+    if (IsUrgent(*entry) && IsOwnAudit(*entry, /*may_substitute=*/true)) entries.push_back(entry);
   }
   std::ranges::copy(SelectIdleRequests(/*may_start=*/is_idle), std::back_inserter(entries));
   return entries;
@@ -121,7 +140,7 @@ std::vector<const RequestEntry*> Auditor::SelectIdleRequests(bool may_start) con
   std::vector<const RequestEntry*> entries;
   const auto add_entry = [&](const RequestEntry* entry, bool may_substitute) {
     if (entries.size() < kMaxIdleReplayCount && entry != nullptr && entry->HasPendingAudit() &&
-        !entry->IsWithheld() && std::ranges::count(entries, entry) == 0 &&
+        !IsUrgent(*entry) && std::ranges::count(entries, entry) == 0 &&
         IsOwnAudit(*entry, may_substitute)) {
       entries.push_back(entry);
     }
@@ -130,11 +149,13 @@ std::vector<const RequestEntry*> Auditor::SelectIdleRequests(bool may_start) con
   if (!may_start || entries.size() == kMaxIdleReplayCount) return entries;
 
   const uint32_t quarantined_mask = state.GetQuarantinedMask();
-  for (const auto& [order, entry] : state.GetPendingAudits()) {
-    if (IsSuspicious(*entry->record, quarantined_mask)) add_entry(entry, false);
-  }
+  std::array<std::vector<const RequestEntry*>, 3> entries_by_rank;
+  for (const auto& [order, entry] : state.GetPendingAudits())
+    entries_by_rank[RankAudit(*entry->record, quarantined_mask)].push_back(entry);
   for (const bool may_substitute : {false, true}) {
-    for (const auto& [order, entry] : state.GetPendingAudits()) add_entry(entry, may_substitute);
+    for (const std::vector<const RequestEntry*>& ranked_entries : entries_by_rank) {
+      for (const RequestEntry* entry : ranked_entries) add_entry(entry, may_substitute);
+    }
   }
   return entries;
 }
@@ -185,7 +206,7 @@ void Auditor::StartReplay(const RequestEntry& entry, ReplayUpdate& update) {
        .source = request.spec.source,
        .max_token_count = request.IsFinished() ? static_cast<uint32_t>(CountTokens(request))
                                                : request.GetMaxTotalTokenCount(),
-       .is_required = entry.IsWithheld(),
+       .is_required = IsUrgent(entry),
        .on_progress = [&loop = loop_, on_progress](ReplayProgress progress) {
          loop.PostTask([=, progress = std::move(progress)] { on_progress(progress); });
        }});
@@ -246,11 +267,12 @@ void Auditor::SkipImpossibleAudits(AuditTransaction& transaction) const {
   }
   for (const auto& [order, entry] : state.GetWithheldRequests()) {
     const RequestRecord& request = *entry->record;
-    if (!request.IsFinished()) continue;
+    // A background request waits for its turn, however long that takes.
+    if (!IsUrgent(*entry)) continue;
     Duration timeout = options_.refusal_timeout;
     if (!ChooseAuditors(request, peers_.GetViews(), /*is_overdue=*/true).empty())
       timeout += 4 * options_.max_prefill_token_time * CountTokens(request);
-    if (loop_.GetTime() - entry->finish_time > timeout)
+    if (GetWaitTime(*entry) > timeout)
       transaction.SkipAudit(*entry, "no two coordinators have audited the answer in time");
   }
 }

@@ -38,6 +38,8 @@ class Auditor {
 
   void ApplyLedger();
   bool IsStationBusy() const;
+  // Returns for how long the audit of a finished request could have run.
+  Duration GetWaitTime(const RequestEntry& entry) const;
   // With `may_substitute`, it also takes a request whose two auditors are overdue.
   bool IsOwnAudit(const RequestEntry& entry, bool may_substitute) const;
   // Returns the requests that this coordinator should replay, the most urgent first.

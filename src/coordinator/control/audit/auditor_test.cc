@@ -19,7 +19,7 @@ struct FakeEngine final : GeneratorListener {
 
   void OnTokens(std::vector<GeneratedToken> tokens) override {
     for (GeneratedToken& token : tokens) {
-      token.producer_mask = 1U << id | helper_mask;
+      token.producer_mask = is_delegating ? 0 : 1U << id | helper_mask;
       if (token.answer_index == wrong_answer_index) token.token ^= 1;
     }
     log->OnTokens(std::move(tokens));
@@ -65,6 +65,7 @@ struct FakeEngine final : GeneratorListener {
   bool is_idle = false;
   bool is_stuck = false;
   bool has_wrong_replays = false;
+  bool is_delegating = false;
   uint32_t helper_mask = 0;
   std::optional<uint32_t> wrong_answer_index;
 };
@@ -205,12 +206,33 @@ TEST_F(AuditorTest, FaultyOwnerIsQuarantinedUntilTheAdministratorReleasesIt) {
   EXPECT_EQ(AwaitAudit(held_id).audit.state, AuditState::kPassed);
   EXPECT_THAT(GetGenerator(0).started_ids, IsEmpty());
 
+  GetLog(0).SetCoordinatorDrained(true);
+  RunFor(1);
+  EXPECT_EQ(GetLog(1).GetStationStatus().coordinators[0].generator.impairment_reason,
+            kDrainedReason);
+
   EXPECT_TRUE(AwaitResult<Status>([&](auto on_done) {
                 GetLog(1).CommitCommand({"quarantine"},
                                         MakeQuarantineRelease(0, GetLog(1).GetRevision()), on_done);
               }).IsOk());
   EXPECT_THAT(ListQuarantinedIds(), IsEmpty());
   EXPECT_FALSE(engines_[1].failures->IsDistrusted(0));
+}
+
+TEST_F(AuditorTest, OtherAnswersOfAFaultyCoordinatorOvertakeTheBacklog) {
+  StartAuditingStation();
+  const auto submit_answer = [&](uint32_t helper_mask) {
+    engines_[0].helper_mask = helper_mask;
+    const std::string id = SubmitRequest(0, MakeSpec(5));
+    RunFor(0.5);
+    return id;
+  };
+  std::vector<std::string> ids;
+  while (ids.size() < 40) ids.push_back(submit_answer(0));
+  const std::string helped_id = submit_answer(0b010);
+  engines_[1].has_wrong_replays = true;
+  EXPECT_EQ(AwaitAudit(helped_id).audit.state, AuditState::kPassed);
+  EXPECT_EQ(ReadRecord(ids.back()).audit.state, AuditState::kPending);
 }
 
 TEST_F(AuditorTest, FaultyAuditorIsOutvoted) {
@@ -247,6 +269,39 @@ TEST_F(AuditorTest, OwnerIsNotBlamedForAnAnswerWithAHelper) {
   EXPECT_TRUE(GetLog(2).GetStationStatus().audits.is_cache_separated);
   EXPECT_EQ(engines_[2].failures->ListCounts(), (std::vector<uint32_t>{1, 1}));
   EXPECT_TRUE(engines_[0].failures->IsDistrusted(1));
+}
+
+TEST_F(AuditorTest, WrongAnswerOfAPeerStationIsCorrectedAndBlamesNoCoordinator) {
+  StartAuditingStation();
+  engines_[0].wrong_answer_index = 2;
+  engines_[0].is_delegating = true;
+  const RequestSpec spec = MakeSpec(5);
+  const std::string id = SubmitRequest(0, spec);
+  RunFor(1);
+  engines_[0].wrong_answer_index.reset();
+  ExpectRightCorrection(AwaitAudit(id), spec);
+  EXPECT_THAT(ListQuarantinedIds(), IsEmpty());
+  EXPECT_THAT(engines_[2].failures->ListCounts(), IsEmpty());
+}
+
+TEST_F(AuditorTest, AuditsRunBesideBackgroundRequestsButNotBesideHostedJobs) {
+  StartAuditingStation();
+  RequestSpec spec = MakeSpec(5000);
+  spec.is_background = true;
+  const std::string background_id = SubmitRequest(0, spec);
+  GetGenerator(1).status.peer_stations = {{.name = "peer", .hosted_job_count = 1}};
+  spec.parameters.max_token_count = 5;
+  spec.requires_audit = true;
+  const std::string withheld_id = SubmitRequest(0, spec);
+  const std::string id = SubmitRequest(0, MakeSpec(5));
+  RunFor(10);
+  for (const FakeEngine& engine : engines_) EXPECT_THAT(engine.replays, IsEmpty());
+  EXPECT_THAT(ReadRecord(withheld_id).answer, IsEmpty());
+
+  GetGenerator(1).status.peer_stations.clear();
+  EXPECT_EQ(AwaitAudit(id).audit.state, AuditState::kPassed);
+  EXPECT_EQ(AwaitAudit(withheld_id).answer, ComputeFakeAnswer(spec));
+  EXPECT_EQ(ReadRecord(background_id).state, RequestState::kRunning);
 }
 
 TEST_F(AuditorTest, WrongTokenizationBlamesItsCoordinatorAndIsCorrected) {

@@ -65,7 +65,10 @@ void MarkQuarantine(const std::string& reason, CoordinatorReport& report) {
   report.is_quarantined = !reason.empty();
   if (reason.empty() || report.state <= CoordinatorState::kRecovering) return;
   report.state = CoordinatorState::kImpaired;
-  report.reason = report.generator.impairment_reason = reason;
+  report.reason = reason;
+  // A drain command waits for its own reason.
+  if (report.generator.impairment_reason != kDrainedReason)
+    report.generator.impairment_reason = reason;
 }
 
 void ReadPlanningFields(const proto::Heartbeat& heartbeat, CoordinatorView& view) {
@@ -200,9 +203,9 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
     heartbeat.mutable_generator()->set_impairment_reason(DescribeDemotion(demotion_));
   if (demotion_.ClosesStreams() && !heartbeat.store_error().empty())
     heartbeat.mutable_store_error()->insert(0, DescribeDemotion(demotion_) + "; ");
-  if (is_drained_) heartbeat.mutable_generator()->set_impairment_reason(kDrainedReason);
   if (mirror_.GetState().IsQuarantined(options_.coordinator_id))
     heartbeat.mutable_generator()->set_impairment_reason("it is in quarantine");
+  if (is_drained_) heartbeat.mutable_generator()->set_impairment_reason(kDrainedReason);
   const bool defers_assignment = !heartbeat.generator().impairment_reason().empty() &&
                                  std::ranges::any_of(views_, [](const auto& view) {
                                    return view.can_assign && view.IsReady();
