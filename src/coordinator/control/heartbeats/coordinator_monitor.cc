@@ -160,17 +160,18 @@ void CoordinatorMonitor::ApplyDemotionRule() {
   const auto [current, recent_worst] =
       lag_meter_.MeasureLag(std::min(mirror_.GetConfirmationDelay(), time - listening_since_));
   reported_lag_ = recent_worst;
-  DemotionInput input{.time = time,
-                      .own = current,
-                      .hears_majority = HearsMajority(),
-                      .ping_delay = generator_status_.ping_delay};
+  DemotionInput input{.time = time, .own = current, .hears_majority = HearsMajority()};
+  input.own.ping_delay = generator_status_.ping_delay;
   bool has_ready_follower = false;
   for (uint32_t id = 0; id < peers_.size(); ++id) {
     const proto::Heartbeat& heartbeat = peers_[id].heartbeat;
     if (id == options_.coordinator_id || !IsAlive(id) || !heartbeat.has_lag()) continue;
     if (const CoordinatorReport report = MakeReport(heartbeat);
         report.state == CoordinatorState::kReady && report.model_digest == options_.model_digest) {
-      input.ready_peers.push_back(DecodeLagSample(heartbeat.lag()));
+      LagSample& peer = input.ready_peers.emplace_back(DecodeLagSample(heartbeat.lag()));
+      // A peer that has just started, and ended an outage of the store, did not measure it.
+      if (!views_[id].IsReady() || time - peers_[id].state_time < kWorstSampleWindow)
+        peer.replica_delay = std::max(peer.replica_delay, current.replica_delay);
       has_ready_follower |= !report.is_leader;
     } else if (report.is_leader) {
       input.is_leader_suspect = true;

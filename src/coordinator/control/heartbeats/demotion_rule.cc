@@ -29,12 +29,15 @@ bool ExceedsReference(double cost, double reference_cost) {
 
 // On equal hardware, larger or more concurrent rounds raise the latency but not the cost per byte,
 // and smaller or fewer ones do the opposite. So no difference in the workload raises both.
-bool HasSlowerRounds(const RoundCost& cost, const RoundCost& reference) {
+bool HasSlowerRounds(const LagSample& sample, const RoundCost& reference) {
+  const RoundCost& cost = sample.round_cost;
+  if (!ExceedsReference(cost.seconds_per_byte, reference.seconds_per_byte)) return false;
   const auto latency = cost.interactive_latency_seconds > 0
                            ? &RoundCost::interactive_latency_seconds
                            : &RoundCost::bulk_latency_seconds;
-  return ExceedsReference(cost.seconds_per_byte, reference.seconds_per_byte) &&
-         ExceedsReference(cost.*latency, reference.*latency);
+  if (reference.*latency > 0) return ExceedsReference(cost.*latency, reference.*latency);
+  // The peer has no rounds of this kind. If these only waited at the devices, pings would not.
+  return sample.ping_delay > kMaxPingDelay;
 }
 
 std::optional<LagCause> FindLagBehindPeers(const DemotionInput& input) {
@@ -66,7 +69,7 @@ std::optional<LagCause> FindLagCause(const LagSample& sample, const LagSample& r
       std::min(kMinRunningFraction, reference.running_fraction / kMaxLagRatio)) {
     return LagCause::kLoop;
   }
-  if (HasSlowerRounds(sample.round_cost, reference.round_cost)) return LagCause::kRounds;
+  if (HasSlowerRounds(sample, reference.round_cost)) return LagCause::kRounds;
   return std::nullopt;
 }
 
@@ -75,7 +78,8 @@ Demotion UpdateDemotion(Demotion demotion, const DemotionInput& input) {
   demotion.is_cut_off =
       cause == LagCause::kReplica ||
       (!input.hears_majority && input.own.replica_delay >= kCoordinatorSilenceTimeout);
-  const bool has_recovered = input.time >= demotion.end_time && input.ping_delay <= kMaxPingDelay;
+  const bool has_recovered =
+      input.time >= demotion.end_time && input.own.ping_delay <= kMaxPingDelay;
   if (cause) {
     if (!demotion.ClosesStreams()) demotion.cause = cause;
     if (cause != LagCause::kReplica || !input.is_leader_suspect) ExtendHold(demotion, input.time);

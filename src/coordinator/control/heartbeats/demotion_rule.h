@@ -22,6 +22,8 @@ struct LagSample {
   Duration replica_delay{};     // See Mirror::GetConfirmationDelay.
   double running_fraction = 1;  // Of the control loop.
   RoundCost round_cost;
+  // Of the median device; zero for a peer. Alone it demotes nobody, because large rounds raise it.
+  Duration ping_delay{};
 };
 
 enum class LagCause { kReplica, kLoop, kRounds };
@@ -36,8 +38,6 @@ struct DemotionInput {
   // Whether the store's leader is a peer that is not ready, or no follower is among `ready_peers`.
   // The leader's link may then be what delays this replica, so that delay starts no hold time.
   bool is_leader_suspect = false;
-  // Of this coordinator's median device. It demotes nobody, because a prompt's shares delay pings.
-  Duration ping_delay{};
 };
 
 struct Demotion {

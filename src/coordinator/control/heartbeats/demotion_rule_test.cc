@@ -64,6 +64,15 @@ TEST(FindLagCauseTest, IgnoresADifferenceOfTheWorkload) {
   EXPECT_EQ(FindLagCause({.round_cost = {1e-7, 0, 1}}, kHealthySample), LagCause::kRounds);
 }
 
+TEST(FindLagCauseTest, DelayedPingsShowTheSlowPortOfTheOnlyOwnerWithAPrompt) {
+  const LagSample answering_peer{.round_cost = {1e-8, 0.004, 0}};
+  EXPECT_EQ(FindLagCause({.round_cost = {1e-7, 0, 1}, .ping_delay = 300ms}, answering_peer),
+            LagCause::kRounds);
+  // Large rounds that fill a healthy link.
+  EXPECT_EQ(FindLagCause({.round_cost = {1e-8, 0, 1}, .ping_delay = 300ms}, answering_peer),
+            std::nullopt);
+}
+
 TEST_F(DemotionRuleTest, HoldTimeTriplesWithEachRelapseAndResetsAfterAHealthyPeriod) {
   for (const Duration expected : {3s, 9s, 27s, 81s, 243s, 300s, 300s}) {
     ApplySample(kSlowSample);
@@ -97,12 +106,12 @@ TEST_F(DemotionRuleTest, ReplicaBehindASuspectLeaderIsDemotedOnlyWhileItLags) {
 }
 
 TEST_F(DemotionRuleTest, DelayedPingsPreventAReinstatementButDemoteNobody) {
-  input_.ping_delay = 1s;
-  ApplySample(kHealthySample);
+  const LagSample delayed_sample{.ping_delay = 1s};
+  ApplySample(delayed_sample);
   EXPECT_EQ(demotion_.cause, std::nullopt);
   ApplySample(kSlowSample);
-  EXPECT_EQ(MeasureHoldTime(), 1h);
-  input_.ping_delay = {};
+  for (int count = 0; count < 100; ++count) ApplySample(delayed_sample);
+  EXPECT_EQ(demotion_.cause, LagCause::kRounds);
   EXPECT_EQ(MeasureHoldTime(), kTickPeriod);
 }
 

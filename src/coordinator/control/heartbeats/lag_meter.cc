@@ -23,9 +23,6 @@ constexpr Duration kMinReferenceBusyTime = milliseconds(300);
 // An idle coordinator does not notice that the devices have become slow.
 constexpr Duration kMaxIdleTime = milliseconds(500);
 
-// After an election, the replicas' reads succeed within 500 ms of each other.
-constexpr Duration kWorstSampleWindow = milliseconds(700);
-
 // One more round than have ended, so that a round longer than the window has a finite latency.
 double ComputeMeanLatency(const RoundTotals::Class& first, const RoundTotals::Class& last) {
   return Seconds(last.open_time - first.open_time).count() /

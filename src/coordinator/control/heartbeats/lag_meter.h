@@ -9,6 +9,9 @@
 
 namespace codedlm::coordinator {
 
+// After an election, the replicas' reads succeed within 500 ms of each other.
+inline constexpr Duration kWorstSampleWindow = std::chrono::milliseconds(700);
+
 // Measures this coordinator's LagSample over sliding windows. It decides nothing.
 class LagMeter {
  public:

@@ -95,6 +95,23 @@ TEST_P(DemotionOfEachCoordinatorTest, SlowRoundsCostAnswersSlicesStandbysAndLead
   EXPECT_FALSE(GetGenerator(id).lag.is_demoted);
 }
 
+// The parameter shifts the end of the outage against the survivor's reads.
+class StoreOutageDemotionTest : public DemotionTest, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Offsets, StoreOutageDemotionTest, ::testing::Range(0, 5));
+
+TEST_P(StoreOutageDemotionTest, PeerThatEndsAnOutageDoesNotDemoteTheSurvivor) {
+  StartStation();
+  StartAnswers();
+  KillReplica(1);
+  KillReplica(2);
+  RunFor(6 + 0.1 * GetParam());
+  StartReplica(1);
+  for (int tick = 0; tick < 50; ++tick) {
+    RunFor(0.1);
+    ASSERT_FALSE(GetGenerator(0).lag.is_demoted) << tick;
+  }
+}
+
 TEST_F(DemotionTest, SlowdownOfAllCoordinatorsDemotesNone) {
   StartStation();
   StartAnswers();

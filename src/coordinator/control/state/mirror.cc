@@ -13,6 +13,8 @@ using std::chrono::milliseconds;
 
 constexpr Duration kTickInterval = milliseconds(50);
 constexpr Duration kReadInterval = milliseconds(500);
+// While requests are active, because a lag of the replica counts from its first unanswered read.
+constexpr Duration kActiveReadInterval = milliseconds(150);
 // A read that takes longer may have been sent to a dead leader, so another one starts beside it.
 constexpr Duration kReadRetryDelay = milliseconds(500);
 // A watch that delivers nothing for this long, although the store is ahead, is started again.
@@ -86,7 +88,9 @@ void Mirror::RunTick() {
     (!is_loaded_ || is_compacted_) ? StartLoad() : StartWatch(content_.revision + 1);
   }
   if (load_) RepeatSlowPageReads();
-  if (time - read_start_time_ >= (is_reading_ ? kReadRetryDelay : kReadInterval)) StartRead();
+  const Duration interval =
+      content_.state.GetActiveRequests().empty() ? kReadInterval : kActiveReadInterval;
+  if (time - read_start_time_ >= (is_reading_ ? kReadRetryDelay : interval)) StartRead();
   ReleaseWaiters();
 }
 
