@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/cache/cache_round.h"
 #include "coordinator/engine/engine_fixture.h"
@@ -360,6 +361,20 @@ TEST_F(EngineCacheTest, StandbyTakesOverWithoutRecomputing) {
   ResumeJob(1, "job");
   ExpectReferenceAnswers();
   EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
+}
+
+// As when an owner and its standby are demoted together.
+TEST_F(EngineCacheTest, KnownIssueMovePastTheStandbyRecomputesTheOpenBlock) {
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, 100), 40);
+  engines_[0]->engine.SetStandby("job", 1);
+  WaitForTokens("job", 24);
+  engines_[0]->engine.StopJob("job");
+  ResumeJob(2, "job");
+  ExpectReferenceAnswers();
+  const uint64_t recomputed_count = SumCounter(&GeneratorCounters::recomputed_tokens);
+  EXPECT_LT(recomputed_count, model::kBlockPositions);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recomputed_count, 0), "recomputed_count");
 }
 
 TEST_F(EngineCacheTest, StandbyKeepsItsOpenBlockWhileCommitsAreDelayed) {
