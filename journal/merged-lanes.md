@@ -65,7 +65,7 @@ switched its constants between windows of 1.2 to 2 s. **The windows of one setti
 | Replies of 700 values, now the default for one row | 17.2 | 19.0 |
 | Every device gets tiles; the estimates of a device's rates are now halved, to that effect | 16.5 | 18.6 |
 
-So the wavefront gains 4 to 10%, and **merging by itself has not yet beaten one lane for each owner** by more than the noise. I had expected 16% from it.
+So the wavefront gains 4 to 10%, and **merging by itself has not yet beaten one lane for each owner** by more than the noise. I had expected 16% from it. [staying-merged.md](staying-merged.md) has the cause, and later figures.
 
 ## What the traces showed
 
