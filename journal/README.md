@@ -41,6 +41,7 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 - [main-job-runs](main-job-runs.md): every timing of version 0.3.0 against 0.2.0, and the targets that it misses
 - [device-backlogs](device-backlogs.md): tiles of prompts go to the least busy devices, and what did not pay for answers
 - [merged-lanes](merged-lanes.md): rounds that the devices multiply once for all owners, the wavefront, and prompt rows in the answers' passes
+- [staying-merged](staying-merged.md): the product in virtual time, why owners fell out of their merge, and the gain of each part alone and together
 - [one-scheduler](one-scheduler.md): one planner for prompts and answers, and a bound on the token gap
 - [prompt-priority](prompt-priority.md): whether prompts or answers go first in a burst
 - [slow-networks](slow-networks.md): lanes, a spare share and failover when the round trip is long
@@ -100,6 +101,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [permissive-masks](permissive-masks.md): masks that forbid no valid value, the check of the finished value, and limits of work
 - [structured-output](structured-output.md): replacing the masks with an outline, an opening and a validation
 - [responses-and-messages](responses-and-messages.md): two more APIs over the one request path
+- [calculations](calculations.md): exact results beside the equations of an answer, and what is skipped
 - [tool-calls](tool-calls.md): tool calls and reasoning
 - [route-audit](route-audit.md): what a client can make each route cost
 - [client-failover](client-failover.md): a coordinator that is cut off, and a chat page without its coordinator

@@ -5,6 +5,7 @@
 // quotations and list items keep their markers, because "> 5 mm" and "- 20" have signs, and a table
 // row whose columns are uncertain stays as written.
 
+import {annotateCalculations} from "./calculations.js";
 import {createElement} from "./page.js";
 
 // Deeper lists and emphasis stay plain text.
@@ -219,6 +220,9 @@ function updateChildren(parent, newNodes) {
   while (parent.childNodes.length > newNodes.length) parent.lastChild.remove();
 }
 
-export function renderMarkdown(container, text) {
-  updateChildren(container, createBlocks(text.split(/\r\n|[\n\r\u2028\u2029]/), 0));
+export function renderMarkdown(container, text, isTextComplete = true) {
+  const root = createElement("div", {}, ...createBlocks(text.split(/\r\n|[\n\r\u2028\u2029]/), 0));
+  const leaves = [...root.querySelectorAll("p, h2, h3, h4, h5, h6, th, td, pre")];
+  for (const leaf of leaves) annotateCalculations(leaf, isTextComplete || leaf !== leaves.at(-1));
+  updateChildren(container, [...root.childNodes]);
 }
