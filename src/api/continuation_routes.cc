@@ -72,6 +72,7 @@ class ContinuationRoute {
                        spec.parameters.max_token_count);
     }
     spec.user = call.user;
+    CODEDLM_ASSIGN_OR_RETURN(spec.unread_delay_seconds, ParseUnreadDelay(call.request));
     // Another user's request with this id, and so any other content, is a conflict.
     spec.body_digest = Hasher().AddText("continuation by ").AddText(call.user).FinishDigest();
     SetMinClusterVersion(spec);

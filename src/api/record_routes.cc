@@ -14,7 +14,8 @@ namespace {
 constexpr int kRetentionFactor = 7;
 constexpr int64_t kMinExpirySeconds = 3600;
 
-// Returns an empty string if `query` lacks the parameter `name`.
+}  // namespace
+
 std::string FindQueryValue(std::string_view query, const std::string& name) {
   std::vector<std::string> parameters;
   boost::split(parameters, query, boost::is_any_of("?&"));
@@ -23,8 +24,6 @@ std::string FindQueryValue(std::string_view query, const std::string& name) {
   }
   return "";
 }
-
-}  // namespace
 
 void SendRouteError(ApiContext& context, const RouteCall& call, const Status& status) {
   if (status.IsOk()) return;

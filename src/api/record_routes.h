@@ -32,6 +32,9 @@ Result<proto::RecordHeader> MakeRecordHeader(const ApiContext& context, const Ro
                                              std::string_view expiry_name,
                                              const Json& expires_after);
 
+// Returns an empty string if `query` lacks the parameter `name`.
+std::string FindQueryValue(std::string_view query, const std::string& name);
+
 // Sends the page of `objects`, which are newest first, that the call's query selects.
 Status SendObjectList(const RouteCall& call, std::vector<Json> objects, size_t default_limit);
 

@@ -5,6 +5,7 @@
 
 #include "api/answer_delivery.h"
 #include "api/answer_format.h"
+#include "api/record_routes.h"
 #include "api/request_source.h"
 #include "api/request_summary.h"
 #include "api/route.h"
@@ -17,6 +18,7 @@ namespace codedlm::api {
 namespace {
 
 constexpr size_t kMaxIdempotencyKeySize = 255;
+constexpr size_t kMaxUnreadDelaySeconds = 3600;
 
 // 53 bits, so that a JavaScript client can repeat the seed exactly.
 uint64_t DrawSeed() {
@@ -83,6 +85,14 @@ std::optional<BodyDigests> ComputeBodyDigests(const std::string& body,
   return BodyDigests{ComputeDigest(ViewBytes(digests)), *former};
 }
 
+// Returns 0 for an empty `text`, and nullopt if it is no integer.
+std::optional<size_t> ParseHeaderCount(std::string_view text) {
+  size_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  return text.empty() || (error == std::errc() && end == text.end()) ? std::optional(value)
+                                                                     : std::nullopt;
+}
+
 // Open WebUI can name its user only in a header.
 std::string ComputeCachePartition(const net::HttpRequest& request, const std::string& end_user) {
   const std::string_view header = net::GetHeader(request.headers, "x-openwebui-user-id");
@@ -98,6 +108,7 @@ Result<ParsedRequest> ParseRequest(const RouteCall& call, request::ApiDialect di
   CODEDLM_ASSIGN_OR_RETURN(
       request::CompletionRequest request,
       request::ParseDialectRequest(dialect, call.request.body, codec, options));
+  CODEDLM_ASSIGN_OR_RETURN(const uint32_t unread_delay_seconds, ParseUnreadDelay(call.request));
   coordinator::RequestSpec spec{
       .user = call.user,
       .cache_partition = ComputeCachePartition(call.request, request.end_user),
@@ -108,6 +119,7 @@ Result<ParsedRequest> ParseRequest(const RouteCall& call, request::ApiDialect di
       // The client of such a call learns the request's id only with the answer.
       .is_bound_to_connection = !request.response.is_streamed &&
                                 net::GetHeader(call.request.headers, "idempotency-key").empty(),
+      .unread_delay_seconds = unread_delay_seconds,
       .is_background = request.is_background || !call.batch_id.empty(),
       .batch_id = call.batch_id,
       .requires_audit = request.requires_audit,
@@ -277,8 +289,10 @@ class RequestRoutes {
   void SendRequestList(const RouteCall& call) const {
     if (!call.responder->IsWritable() || RejectRevokedKey(context_, call)) return;
     std::vector<coordinator::ListedRequest> requests = context_.log.ListRequests();
+    const bool is_active_only = FindQueryValue(call.request.query, "active") == "true";
     std::erase_if(requests, [&](const coordinator::ListedRequest& listed) {
-      return !IsVisible(*listed.request, call.user);
+      return !IsVisible(*listed.request, call.user) ||
+             (is_active_only && listed.request->IsFinished());
     });
     call.responder->SendResponse(MakeJsonResponse(FormatRequestList(requests)));
   }
@@ -407,11 +421,15 @@ class RequestRoutes {
 }  // namespace
 
 std::optional<size_t> ReadLastEventId(const net::HttpRequest& request) {
-  const std::string_view text = net::GetHeader(request.headers, "last-event-id");
-  size_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  return text.empty() || (error == std::errc() && end == text.end()) ? std::optional(value)
-                                                                     : std::nullopt;
+  return ParseHeaderCount(net::GetHeader(request.headers, "last-event-id"));
+}
+
+Result<uint32_t> ParseUnreadDelay(const net::HttpRequest& request) {
+  const std::string_view text = net::GetHeader(request.headers, "x-unread-delay");
+  const std::optional<size_t> seconds = ParseHeaderCount(text);
+  if (seconds && *seconds <= kMaxUnreadDelaySeconds) return static_cast<uint32_t>(*seconds);
+  return MakeParameterError("X-Unread-Delay",
+                            fmt::format("an integer from 0 to {}", kMaxUnreadDelaySeconds), text);
 }
 
 bool HasNumberedEvents(const coordinator::RequestSpec& spec) {

@@ -60,6 +60,8 @@ std::string_view GetBearerToken(const net::HttpRequest& request);
 
 // Returns 0 without that header, and nullopt if it is no integer.
 std::optional<size_t> ReadLastEventId(const net::HttpRequest& request);
+// Returns the seconds of X-Unread-Delay, or 0 without that header.
+Result<uint32_t> ParseUnreadDelay(const net::HttpRequest& request);
 
 // Whether the ids in the request's stream count its events instead of its tokens.
 bool HasNumberedEvents(const coordinator::RequestSpec& spec);

@@ -78,3 +78,24 @@ def test_station_page_creates_and_revokes_a_key(page, shared_station):
     page.get_by_role("button", name="Revoke").click()
     expect(page.get_by_role("button", name="Revoked")).to_be_disabled()
     assert page.request.get(f"{replica.url}/v1/models", headers=headers).status == 401
+
+
+def test_station_page_lists_requests_by_user_and_cancels_one_after_a_failover(page, launch_station):
+    station = launch_station()
+    replica = station.replicas[1]
+    key = replica.fetch_json("/v1/keys", "POST", {"user": "field-7"})["key"]
+    station.kill_nodes(station.devices[:7])
+    chat_page = page.context.browser.new_page(ignore_https_errors=True)
+    chat_page.goto(f"{replica.url}/#key={key}")
+    request_id = ask_question(chat_page, "Hello").headers["x-request-id"]
+    open_page(page, station.replicas[0], "/station")
+    expect(page.locator("#requests h3")).to_have_text(re.compile("field-7: . running, . queued"))
+    assert_no_horizontal_overflow(page)
+
+    station.kill_nodes([station.coordinators[0]])
+    expect(page.locator("#coordinators .unavailable h3")).to_contain_text("Coordinator 0")
+    page.on("dialog", lambda dialog: dialog.accept())
+    page.get_by_role("button", name="Cancel").click()
+    expect(page.locator("#queue-notice")).to_have_text("No request is running or waiting.")
+    assert replica.fetch_json(f"/v1/requests/{request_id}")["state"] == "cancelled"
+    chat_page.close()

@@ -3,11 +3,14 @@
 import {AnswerRoute} from "./answer_route.js";
 import {ApiError, REQUEST_TIMEOUT_MS, sleep} from "./client.js";
 import {continueLastTurn, dropOldestTurns, formatPrompt, hasHistory} from "./conversation.js";
+import {translate} from "./translator.js";
 
 // A waiting stream has a comment every second, so a longer silence means a failed coordinator.
 const SILENCE_TIMEOUT_MS = 2500;
 const RETRY_DELAY_MS = 500;
 const MAX_TOKEN_COUNT = 1024;
+// A locked phone closes its stream, and the station must go on until the answer is complete.
+const UNREAD_DELAY_S = 1800;
 
 // The page's own values apply only where neither the model nor the operator has a default.
 async function fetchSampling(route) {
@@ -18,9 +21,9 @@ async function fetchSampling(route) {
 
 // Returns undefined for an unknown phase.
 function describeProgress({phase, queue_position, done_tokens, total_tokens}) {
-  if (phase === "queued") return `Position ${queue_position} in the queue`;
-  if (phase === "prompt") return `Reading the prompt: ${done_tokens} of ${total_tokens} tokens`;
-  if (phase === "recomputing") return `Recovering the answer: ${done_tokens} of ${total_tokens} tokens`;
+  if (phase === "queued") return translate`Position ${queue_position} in the queue`;
+  if (phase === "prompt") return translate`Reading the prompt: ${done_tokens} of ${total_tokens} tokens`;
+  if (phase === "recomputing") return translate`Recovering the answer: ${done_tokens} of ${total_tokens} tokens`;
 }
 
 function updateContinuation(request, update) {
@@ -32,8 +35,8 @@ function applyComment(turn, comment) {
   if (comment.startsWith("continuation ")) {
     updateContinuation(turn.requests.at(-1), JSON.parse(comment.slice("continuation ".length)));
   }
-  if (comment.startsWith("paused: ")) turn.notice = `Paused: ${comment.slice("paused: ".length)}`;
-  if (comment === "queued") turn.notice = "Waiting in the queue";
+  if (comment.startsWith("paused: ")) turn.notice = translate`Paused: ${comment.slice("paused: ".length)}`;
+  if (comment === "queued") turn.notice = translate`Waiting in the queue`;
   if (comment === "running") turn.notice = "";
   if (comment.startsWith("progress ")) {
     turn.notice = describeProgress(JSON.parse(comment.slice("progress ".length))) ?? turn.notice;
@@ -76,7 +79,7 @@ async function readEvents(response, turn, onInput) {
 }
 
 async function openStream(client, route, conversation, request, signal) {
-  const headers = client.peers.length > 0 ? {"X-Continuation": "1"} : {};
+  const headers = {"X-Unread-Delay": UNREAD_DELAY_S, ...(client.peers.length > 0 && {"X-Continuation": "1"})};
   if (request.id) {
     const options = {headers: {...headers, "Last-Event-ID": request.tokenCount}, signal};
     try {
@@ -174,7 +177,7 @@ export async function readAnswer(client, conversation, onChange) {
         Object.assign(turn, {outcome: "incomplete", notice: error.message});
         if (turn.isStopRequested && turn.requests.at(-1).id) cancelRequest(client, turn.requests.at(-1));
       } else {
-        turn.notice = `Reconnecting (${error.message})`;
+        turn.notice = translate`Reconnecting (${error.message})`;
         onChange();
         route.selectNextCoordinator(origin, error);
         await minimumDelay;

@@ -6,6 +6,7 @@ import {exportConversation} from "./conversation_export.js";
 import {ConversationStore} from "./conversation_store.js";
 import {createElement, getElement, signIn} from "./page.js";
 import {deleteReceipts} from "./receipt_store.js";
+import {translate, translateDocument} from "./translator.js";
 import {TurnView, createButton} from "./turn_view.js";
 
 const SHOWN_ID_ITEM = "codedlm.shown-conversation";
@@ -13,6 +14,7 @@ const SCROLL_MARGIN_PX = 8;
 const MAX_TITLE_LENGTH = 80;
 const PEER_UPDATE_PERIOD_MS = 60_000;
 
+translateDocument();
 const client = await signIn();
 const store = new ConversationStore(handleReplacedConversation);
 const pane = getElement("history");
@@ -131,7 +133,7 @@ function getTitle({turns}) {
 }
 
 function deleteConversation(conversation) {
-  if (!confirm(`Delete the chat "${getTitle(conversation)}"?`)) return;
+  if (!confirm(translate`Delete the chat "${getTitle(conversation)}"?`)) return;
   conversation.turns.at(-1).isStopRequested = true;
   store.deleteConversation(conversation);
   isTurnRefused = false;
@@ -151,7 +153,7 @@ function createConversationItem(conversation) {
     {className: "row"},
     titleButton,
     createElement("span", {className: "note"}, date),
-    createButton("Delete", () => deleteConversation(conversation)),
+    createButton(translate`Delete`, () => deleteConversation(conversation)),
   );
 }
 
@@ -166,12 +168,12 @@ async function discoverStation() {
     try {
       const {model, notice} = await client.fetchStatus();
       await client.updatePeers();
-      getElement("model").textContent = `Model: ${model.name}`;
+      getElement("model").textContent = translate`Model: ${model.name}`;
       getElement("notice").textContent = notice;
       setInterval(() => client.updatePeers(), PEER_UPDATE_PERIOD_MS);
       return;
     } catch (error) {
-      getElement("model").textContent = `The station is unreachable (${error.message})`;
+      getElement("model").textContent = translate`The station is unreachable (${error.message})`;
       await sleep(1000);
     }
   }

@@ -24,6 +24,8 @@
 //   hasReceipt                    whether receipt_store.js has its receipt
 //   correctionId                  after a failed audit: the request that is computing the right answer
 
+import {translate} from "./translator.js";
+
 export function drawIdentifier() {
   return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }
@@ -64,7 +66,7 @@ function addRequest(turn, firstTurnIndex) {
   const key = requests.length > 0 ? `${requests[0].idempotencyKey}-${requests.length}` : drawIdentifier();
   const offsets = {answerOffset: turn.answer.length, reasoningOffset: turn.reasoning.length};
   requests.push({...createRequest(key, firstTurnIndex), ...offsets});
-  Object.assign(turn, {outcome: null, notice: "Sending", isStopRequested: false});
+  Object.assign(turn, {outcome: null, notice: translate`Sending`, isStopRequested: false});
 }
 
 export function addTurn({turns}, question) {

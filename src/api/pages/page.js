@@ -2,6 +2,7 @@
 
 import {StationClient, tryStoreItem} from "./client.js";
 import {hasStoredConversations} from "./conversation_store.js";
+import {translate} from "./translator.js";
 
 const API_KEY_ITEM = "codedlm.api-key";
 const REJECTED_KEY_ITEM = "codedlm.rejected-api-key";
@@ -20,7 +21,7 @@ export function getElement(id) {
 
 // Also deletes the conversations, which the next user of this browser must not see.
 function signOut() {
-  if (hasStoredConversations() && !confirm("Sign out, and delete all chats from this browser?")) return;
+  if (hasStoredConversations() && !confirm(translate`Sign out, and delete all chats from this browser?`)) return;
   localStorage.clear();
   location.reload();
 }
@@ -37,19 +38,19 @@ function forgetRejectedKey(apiKey, message) {
 function promptForKey() {
   const input = createElement("input", {
     type: "password",
-    ariaLabel: "API key",
-    placeholder: "API key",
+    ariaLabel: translate`API key`,
+    placeholder: translate`API key`,
     pattern: " *[!-~]+ *",
     required: true,
   });
   const form = createElement(
     "form",
     {className: "sign-in card stack"},
-    createElement("h1", {}, "Sign in"),
-    createElement("p", {className: "note"}, "Enter the API key from the station's operator."),
+    createElement("h1", {}, translate`Sign in`),
+    createElement("p", {className: "note"}, translate`Enter the API key from the station's operator.`),
     input,
     createElement("p", {className: "note error"}, sessionStorage.getItem(SIGN_IN_ERROR_ITEM)),
-    createElement("button", {}, "Sign in"),
+    createElement("button", {}, translate`Sign in`),
   );
   sessionStorage.removeItem(SIGN_IN_ERROR_ITEM);
   document.body.append(form);
@@ -65,16 +66,16 @@ function promptForKey() {
 
 // Resolves to whether the user wants the chats of the previous key deleted.
 function promptForDeletion() {
-  const keepButton = createElement("button", {}, "Keep the chats");
-  const deleteButton = createElement("button", {type: "button", className: "quiet"}, "Delete the chats");
+  const keepButton = createElement("button", {}, translate`Keep the chats`);
+  const deleteButton = createElement("button", {type: "button", className: "quiet"}, translate`Delete the chats`);
   const form = createElement(
     "form",
     {className: "sign-in card stack"},
-    createElement("h1", {}, "Keep your chats?"),
+    createElement("h1", {}, translate`Keep your chats?`),
     createElement(
       "p",
       {className: "note"},
-      "This browser has chats from another key. Keep them if this is your new key. Delete them if they are someone else's.",
+      translate`This browser has chats from another key. Keep them if this is your new key. Delete them if they are someone else's.`,
     ),
     keepButton,
     deleteButton,

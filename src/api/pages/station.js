@@ -4,6 +4,7 @@ import {drawIdentifier} from "./conversation.js";
 import {createReasonItems, describeLastContact, describeMargin, describeRoleMargin, showSummary} from "./health.js";
 import {createElement, getElement, signIn} from "./page.js";
 import {createPlot} from "./plot.js";
+import {watchQueue} from "./queue.js";
 
 const REFRESH_PERIOD_MS = 1000;
 const HEADLINES = {ok: "Healthy", degraded: "Degraded", paused: "Paused"};
@@ -185,6 +186,7 @@ getElement("key-form").onsubmit = (event) => {
 
 loadKeys();
 watchBoards(client);
+watchQueue(client);
 for (;;) {
   try {
     showStatus(await client.fetchStatus());

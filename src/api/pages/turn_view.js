@@ -5,6 +5,7 @@ import {downloadJson} from "./conversation_export.js";
 import {renderMarkdown} from "./markdown.js";
 import {createElement} from "./page.js";
 import {loadReceipt} from "./receipt_store.js";
+import {translate} from "./translator.js";
 
 const MAX_SHORT_QUESTION_LENGTH = 400;
 const MAX_SHORT_QUESTION_LINE_COUNT = 8;
@@ -18,32 +19,34 @@ export function createButton(label, onclick) {
 function describeTurn({outcome, notice, answer, reasoning, requests}) {
   const tokenCount = requests.reduce((sum, request) => sum + request.tokenCount, 0);
   const stationNames = [...new Set(requests.flatMap(({stationNames}) => stationNames ?? []))];
-  const origin = stationNames.length > 0 ? `, computed at ${stationNames.join(", ")}` : "";
-  if (outcome === "stop") return ["finished", `${tokenCount} tokens${origin}. Content not checked.`];
-  if (outcome === "length") return ["paused", `Cut off at ${tokenCount} tokens${origin}. Content not checked.`];
-  if (outcome === "incomplete") return ["incomplete", `Incomplete: ${notice}`];
+  const origin = stationNames.length > 0 ? translate`, computed at ${stationNames.join(", ")}` : "";
+  if (outcome === "stop") return ["finished", translate`${tokenCount} tokens${origin}. Content not checked.`];
+  if (outcome === "length") return ["paused", translate`Cut off at ${tokenCount} tokens${origin}. Content not checked.`];
+  if (outcome === "incomplete") return ["incomplete", translate`Incomplete: ${notice}`];
   if (notice) return ["paused", notice];
-  return ["pending", reasoning && !answer ? "Reasoning" : "Answering"];
+  return ["pending", reasoning && !answer ? translate`Reasoning` : translate`Answering`];
 }
 
 function describeAudit(turn) {
   const {outcome, requests, failedAnswers} = turn;
   if (hasFailedAudit(turn)) {
-    const advice = requests.some(({correctionId}) => correctionId) ? "The right answer is being computed." : "Ask again.";
-    return `Audit failed: a faulty board changed this answer. Do not use it. ${advice}`;
+    const isCorrecting = requests.some(({correctionId}) => correctionId);
+    const advice = isCorrecting ? translate`The right answer is being computed.` : translate`Ask again.`;
+    return translate`Audit failed: a faulty board changed this answer. Do not use it. ${advice}`;
   }
   const audits = new Set(requests.filter(({id}) => id).map(({audit}) => audit));
-  const correction = failedAnswers ? "Corrected: the first answer failed its audit. " : "";
+  const correction = failedAnswers ? translate`Corrected: the first answer failed its audit.` + " " : "";
   if (!outcome || audits.size === 0 || audits.has(undefined)) return correction;
-  if (audits.has("pending")) return `${correction}Audit pending`;
-  return correction + (audits.has("skipped") ? "Not audited" : "Audit passed");
+  if (audits.has("pending")) return correction + translate`Audit pending`;
+  return correction + (audits.has("skipped") ? translate`Not audited` : translate`Audit passed`);
 }
 
 function describeDroppedTurns({requests}) {
   const count = requests.findLast(({id}) => id)?.firstTurnIndex;
   if (!count) return "";
-  const subject = count === 1 ? "the oldest turn was" : `the ${count} oldest turns were`;
-  return `This chat exceeds the model's context, so ${subject} dropped from the prompt.`;
+  return count === 1
+    ? translate`This chat exceeds the model's context, so the oldest turn was dropped from the prompt.`
+    : translate`This chat exceeds the model's context, so the ${count} oldest turns were dropped from the prompt.`;
 }
 
 function createQuestionElement(question) {
@@ -52,9 +55,9 @@ function createQuestionElement(question) {
   if (question.length > MAX_SHORT_QUESTION_LENGTH || question.split("\n").length > MAX_SHORT_QUESTION_LINE_COUNT) {
     text.classList.add("collapsed");
     const toggleText = ({target}) => {
-      target.textContent = text.classList.toggle("collapsed") ? "Show all" : "Show less";
+      target.textContent = text.classList.toggle("collapsed") ? translate`Show all` : translate`Show less`;
     };
-    element.append(createButton("Show all", toggleText));
+    element.append(createButton(translate`Show all`, toggleText));
   }
   return element;
 }
@@ -65,7 +68,7 @@ export class TurnView {
   #reasoning = createElement(
     "details",
     {className: "reasoning"},
-    createElement("summary", {}, "Reasoning"),
+    createElement("summary", {}, translate`Reasoning`),
     this.#reasoningText,
   );
   #answerText = createElement("div", {className: "answer-text markdown", dir: "auto"});
@@ -75,7 +78,7 @@ export class TurnView {
   #failedAnswers = createElement(
     "details",
     {className: "failed-answers note"},
-    createElement("summary", {}, "The answer that failed"),
+    createElement("summary", {}, translate`The answer that failed`),
     this.#failedText,
   );
   #buttons;
@@ -84,11 +87,11 @@ export class TurnView {
   constructor(turn, {onContinue, onRetry, onEdit}) {
     this.turn = turn;
     this.#buttons = {
-      copy: createButton("Copy", () => this.#copyAnswer()),
-      receipt: createButton("Receipt", () => this.#downloadReceipts()),
-      continue: createButton("Continue", onContinue),
-      retry: createButton("Retry", onRetry),
-      edit: createButton("Edit", onEdit),
+      copy: createButton(translate`Copy`, () => this.#copyAnswer()),
+      receipt: createButton(translate`Receipt`, () => this.#downloadReceipts()),
+      continue: createButton(translate`Continue`, onContinue),
+      retry: createButton(translate`Retry`, onRetry),
+      edit: createButton(translate`Edit`, onEdit),
     };
     const actions = createElement("div", {className: "turn-actions"}, ...Object.values(this.#buttons));
     const notes = [this.#badge, this.#audit, this.#failedAnswers, this.#droppedTurns];
@@ -100,8 +103,8 @@ export class TurnView {
     const {answer, reasoning, outcome, requests, failedAnswers} = this.turn;
     const hasFailed = hasFailedAudit(this.turn);
     const [tone, description] = describeTurn(this.turn);
-    renderMarkdown(this.#reasoningText, reasoning);
-    renderMarkdown(this.#answerText, answer);
+    renderMarkdown(this.#reasoningText, reasoning, answer !== "");
+    renderMarkdown(this.#answerText, answer, outcome === "stop");
     this.#reasoning.hidden = !reasoning;
     this.#droppedTurns.textContent = describeDroppedTurns(this.turn);
     this.#card.className = `answer card stack ${hasFailed ? "incomplete audit-failed" : tone}`;
@@ -130,12 +133,12 @@ export class TurnView {
     const button = this.#buttons.copy;
     try {
       await navigator.clipboard.writeText(this.turn.answer);
-      button.textContent = "Copied";
+      button.textContent = translate`Copied`;
     } catch {
       // Browsers offer no clipboard to a page on plain HTTP beyond loopback.
       getSelection().selectAllChildren(this.#answerText);
-      button.textContent = "Selected";
+      button.textContent = translate`Selected`;
     }
-    setTimeout(() => (button.textContent = "Copy"), COPY_RESULT_DURATION_MS);
+    setTimeout(() => (button.textContent = translate`Copy`), COPY_RESULT_DURATION_MS);
   }
 }

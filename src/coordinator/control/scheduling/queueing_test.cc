@@ -109,6 +109,18 @@ TEST_F(QueueingTest, UnreadRequestResumesWhenAnyReplicaStreamsOrPollsIt) {
   ExpectFullAnswer(stream, spec);
 }
 
+TEST_F(QueueingTest, UnreadRequestKeepsRunningDuringItsDelay) {
+  StartStation();
+  RequestSpec spec = MakeSpec(8000);
+  spec.unread_delay_seconds = 15;
+  const std::string id = SubmitRequest(0, spec);
+  OpenStream(1, SubmitRequest(1, MakeSpec(8000)));
+  RunFor(24);
+  EXPECT_EQ(GetState(id), RequestState::kRunning);
+  RunFor(2);
+  EXPECT_EQ(GetState(id), RequestState::kQueued);
+}
+
 TEST_F(QueueingTest, UnreadRequestIsRefusedIfTheStationIsNeverIdle) {
   options_.max_unread_time = seconds(30);
   StartStation();

@@ -20,7 +20,9 @@ void ReaderTracker::AdvanceTime(const StationState& state, std::span<const Coord
     const std::string& id = entry->record->id;
     const bool is_read = std::ranges::any_of(
         views, [hash = HashRequestId(id)](const auto& view) { return view.HasReader(hash); });
-    if (!is_read) unread_times[id] = GetUnreadTime(id) + elapsed;
+    if (is_read) continue;
+    const std::chrono::seconds delay(entry->record->spec.unread_delay_seconds);
+    unread_times[id] = (unread_times_.contains(id) ? GetUnreadTime(id) : -delay) + elapsed;
   }
   unread_times_ = std::move(unread_times);
   were_all_alive_ = std::ranges::all_of(views, &CoordinatorView::IsAlive);

@@ -22,6 +22,7 @@ class ReaderTracker {
   // Adds `elapsed` to each request that no coordinator of `views` reports as read.
   void AdvanceTime(const StationState& state, std::span<const CoordinatorView> views,
                    Duration elapsed);
+  // Is negative during the request's unread delay.
   Duration GetUnreadTime(const std::string& id) const;
   bool IsUnread(const std::string& id) const { return GetUnreadTime(id) >= unread_timeout_; }
   // Whether it is unread, and no coordinator was silent in the last call of AdvanceTime.

@@ -41,6 +41,7 @@ PlanResult PlanSpec(const StationState& state, RequestRecord request,
   if (state.GetClusterVersion() < kClusterVersion5) {
     request.spec.cache_partition.clear();
     request.spec.is_background = false;
+    request.spec.unread_delay_seconds = 0;
   }
   return PlanPut(state, EncodeSpec(request), transaction);
 }

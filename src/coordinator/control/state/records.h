@@ -48,6 +48,9 @@ struct RequestSpec {
   // Only the connection that submitted the request can read it, so it is cancelled without a
   // reader.
   bool is_bound_to_connection = false;
+  // It counts as read for this long after its last reader. It is stored only from cluster
+  // version 5.
+  uint32_t unread_delay_seconds = 0;
   // See InferenceJob. It is stored only from cluster version 5.
   bool is_background = false;
   std::string batch_id;  // Empty unless the request is a line of a batch.

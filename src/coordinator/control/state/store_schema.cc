@@ -200,6 +200,7 @@ store::Transaction::Put EncodeSpec(const RequestRecord& request) {
   *value.mutable_unknown_fields() = sampling::EncodeInferenceParameters(spec.parameters);
   value.set_api_options(spec.api_options);
   if (spec.is_bound_to_connection) value.set_is_bound_to_connection(true);
+  if (spec.unread_delay_seconds > 0) value.set_unread_delay_seconds(spec.unread_delay_seconds);
   if (spec.is_background) value.set_is_background(true);
   if (!spec.batch_id.empty()) value.set_batch_id(spec.batch_id);
   value.set_model_digest(std::string(ViewText(request.model_digest)));
@@ -223,6 +224,7 @@ Status DecodeSpec(const store::KeyChange& change, RequestRecord& request) {
   spec.parameters = *std::move(parameters);
   spec.api_options = value.api_options();
   spec.is_bound_to_connection = value.is_bound_to_connection();
+  spec.unread_delay_seconds = value.unread_delay_seconds();
   spec.is_background = value.is_background();
   spec.batch_id = value.batch_id();
   request.model_digest = *model_digest;
