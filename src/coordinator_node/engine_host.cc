@@ -7,6 +7,7 @@
 #include "base/crash_recorder.h"
 #include "base/worker_pool.h"
 #include "coordinator_node/generator_bridge.h"
+#include "disk_cache/local_disk.h"
 #include "station/transports.h"
 
 namespace codedlm::coordinator_node {
@@ -16,8 +17,7 @@ struct EngineHost::Instance {
   std::unique_ptr<Transport> devices;
   std::unique_ptr<Transport> cache_transport;
   std::optional<WorkerPool> workers;
-  std::optional<disk_cache::LocalCacheDirectory> cache_directory;
-  WorkerPool disk_worker{loop, 1};
+  std::optional<disk_cache::LocalDisk> disk;
   std::optional<coordinator::Engine> engine;
   std::optional<GeneratorBridge> bridge;
   std::thread thread;
@@ -57,10 +57,9 @@ Status EngineHost::StartEngine(coordinator::EngineOptions options) {
       loop, config_.thread_count - 1,
       WorkerPoolOptions{RecordCrashesOfThisThread, poll_duration, /*uses_loop_thread=*/true});
   options.self_check = self_check_.MakeEngineOptions(loop);
-  options.archive = {
-      {&instance->cache_directory.emplace(config_.data_directory), &instance->disk_worker},
-      {config_.disk_cache_bytes, config_.disk_cache_write_bytes_per_day,
-       config_.request_retention}};
+  options.archive = {instance->disk.emplace(loop, config_.data_directory).GetDisk(),
+                     {config_.disk_cache_bytes, config_.disk_cache_write_bytes_per_day,
+                      config_.request_retention}};
   options.filter_products = filter_products_;
   coordinator::Engine& engine = instance->engine.emplace(
       std::move(options), loop, *instance->devices, *instance->cache_transport, workers);

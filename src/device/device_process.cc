@@ -3,8 +3,8 @@
 #include "base/board_monitor.h"
 #include "base/heap_trimmer.h"
 #include "base/thread_pool.h"
-#include "base/worker_pool.h"
 #include "device/device.h"
+#include "disk_cache/local_disk.h"
 #include "protocol/device_memory.h"
 #include "station/transports.h"
 
@@ -26,14 +26,14 @@ Status RunDevice(const station::DeviceConfig& config, net::AsioEventLoop& loop,
   const BoardMonitor board({config.data_directory,
                             !net::IsLoopbackHost(config.coordinators[0].host),
                             config.memory_bytes});
-  disk_cache::LocalCacheDirectory cache_directory(config.data_directory);
-  WorkerPool disk_worker(loop, 1);
-  Device device(loop, transport, storage,
-                {.slot = config.id,
-                 .coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
-                 .memory_bytes = config.memory_bytes - protocol::kDeviceOverheadBytes,
-                 .pool = &pool},
-                [&] { return board.GetReadings(); }, {&cache_directory, &disk_worker});
+  disk_cache::LocalDisk disk(loop, config.data_directory);
+  Device device(
+      loop, transport, storage,
+      {.slot = config.id,
+       .coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
+       .memory_bytes = config.memory_bytes - protocol::kDeviceOverheadBytes,
+       .pool = &pool},
+      [&] { return board.GetReadings(); }, disk.GetDisk());
   loop.StopOnTerminationSignals();
   loop.RunLoop();
   loop.JoinBackgroundThread();
