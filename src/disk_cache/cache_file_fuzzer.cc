@@ -11,8 +11,10 @@
 namespace codedlm::disk_cache {
 namespace {
 
-void OpenFuzzedCache(FuzzedDataProvider& provider) {
-  const Digest key{};
+void OpenFuzzedCache(ByteView input) {
+  FuzzedDataProvider provider(input.data(), input.size());
+  // With a fixed key, the fuzzer would copy a valid file from an earlier input's comparisons.
+  const Digest key = ComputeDigest(input);
   testing::MemoryCacheDirectory directory;
   const std::string content = provider.ConsumeRandomLengthString();
   Bytes file = EncryptCacheFile(key, ViewBytes(content));
@@ -26,7 +28,7 @@ void OpenFuzzedCache(FuzzedDataProvider& provider) {
   CODEDLM_CHECK(decrypted.IsOk() == (file == intact_file));
   directory.files[FormatHex(key)] = file;
   directory.files["index"] =
-      EncryptCacheFile(key, ViewBytes(provider.ConsumeRemainingBytesAsString()));
+      EncryptCacheFile({}, ViewBytes(provider.ConsumeRemainingBytesAsString()));
 
   testing::Scheduler scheduler(1);
   testing::SimulatedLoop loop(scheduler, 0);
@@ -45,7 +47,6 @@ void OpenFuzzedCache(FuzzedDataProvider& provider) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   spdlog::set_level(spdlog::level::off);
-  FuzzedDataProvider provider(data, size);
-  codedlm::disk_cache::OpenFuzzedCache(provider);
+  codedlm::disk_cache::OpenFuzzedCache({data, size});
   return 0;
 }
