@@ -83,6 +83,10 @@ void AddGeneratorMetrics(MetricSet& metrics, const coordinator::GeneratorStatus&
                      counters.wrong_shares);
   metrics.AddCounter("repaired_block_shares", "Cache shares rebuilt on devices.",
                      counters.repaired_block_shares);
+  metrics.AddCounter("saved_blocks", "Cache blocks written to the disk cache.",
+                     counters.saved_blocks);
+  metrics.AddCounter("restored_blocks", "Cache blocks read from the disk cache.",
+                     counters.restored_blocks);
   metrics.AddCounter("device_bytes_sent", "Bytes sent to devices, without retransmissions.",
                      counters.device_bytes_sent);
   metrics.AddCounter("device_bytes_received", "Bytes received from devices.",

@@ -39,6 +39,7 @@ def test_answers_resume_from_intact_files_and_survive_damaged_ones(launch_statio
             "every device has saved the prompts",
         )
         assert cut_power(traffic) < SESSION_COUNT * prompt_token_count / 2
+        assert get_counter(traffic, "restored_blocks") > 0
 
         def truncate_files():
             for node in station.nodes:

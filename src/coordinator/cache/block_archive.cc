@@ -93,7 +93,7 @@ void BlockArchive::SaveBlocks() {
     if (peers_.GetTick() >= state.save_end_tick || !cache_.IsStored(block)) continue;
     if (state.is_saved) {
       if ((block.stored_slots & ~state.saved_slots) != 0) saved_blocks.push_back(&block);
-    } else if (has_session || !files_.IsAllowanceBelowHalf()) {
+    } else if (has_session || state.is_reused || !files_.IsAllowanceBelowHalf()) {
       unsaved_blocks.push_back(&block);
     }
   }
@@ -101,7 +101,7 @@ void BlockArchive::SaveBlocks() {
   device_disks_.SaveShares(saved_blocks);
   // A block is of use only together with all earlier ones.
   std::ranges::stable_sort(unsaved_blocks, std::greater(), [](const CacheBlock* block) {
-    return std::tuple(block->session_pin_count == 0, block->index);
+    return std::tuple(!block->disk.is_reused, block->session_pin_count == 0, block->index);
   });
   unsaved_names_.clear();
   for (const CacheBlock* block : unsaved_blocks) unsaved_names_.push_back(block->name);
@@ -120,6 +120,7 @@ void BlockArchive::WriteNextBlock() {
     files_.WriteFile(ComputeFileId(block->name), ComputeFileKey(block->name),
                      {MakeSharedBytes(CopyBytes(ViewBytes(stamps))), block->metadata});
     block->disk.is_saved = true;
+    ++saved_count_;
   }
 }
 
@@ -171,12 +172,14 @@ bool BlockArchive::DeliverBlock(uint32_t recipient, const Digest& name, uint32_t
   }
   if (recipient == peers_.GetOwnId()) {
     cache_.AddBlock(name, index, metadata, provenance);
+    ++restored_count_;
     return true;
   }
   if (!peers_.CanSend(recipient, kMaxDeliveryQueueBytes)) return false;
   proto::CacheExchangeMessage message;
   DescribeBlock({.name = name, .index = index, .provenance = provenance}, *message.mutable_block());
   peers_.SendMessage(recipient, message, metadata);
+  ++restored_count_;
   return true;
 }
 

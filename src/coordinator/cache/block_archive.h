@@ -32,6 +32,8 @@ class BlockArchive final : private CoordinatorObserver {
   // gives it to the cache of coordinator `recipient`. Returns whether the first block is on its
   // way.
   bool RestoreBlocks(uint32_t recipient, std::span<const Digest> names, uint32_t first_index);
+  uint64_t GetSavedCount() const { return saved_count_; }
+  uint64_t GetRestoredCount() const { return restored_count_; }
   bool IsOpen() const { return files_.IsOpen(); }
   // Counts the coordinators, with this one, that have been known to have an open disk cache or
   // none.
@@ -58,6 +60,8 @@ class BlockArchive final : private CoordinatorObserver {
   ReadAllowance allowance_;
   uint64_t progress_tick_ = 0;  // When a read last ended, or none was running.
   uint32_t open_peers_ = 0;     // One bit for each coordinator id.
+  uint64_t saved_count_ = 0;
+  uint64_t restored_count_ = 0;
   disk_cache::DiskCache files_;
 };
 

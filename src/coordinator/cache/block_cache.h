@@ -25,6 +25,7 @@ namespace codedlm::coordinator {
 // What BlockArchive and DeviceDisks know about a block.
 struct BlockDiskState {
   bool is_newly_used = false;  // A session has pinned or released it since their last tick.
+  bool is_reused = false;      // A session has taken it from the cache.
   bool is_saved = false;       // This coordinator has its metadata file.
   uint64_t save_end_tick = 0;
   coding::SlotMask saved_slots = 0;     // Devices that were asked to save their share.

@@ -65,6 +65,7 @@ void CachedSequence::AttachCachedBlocks() {
   for (const Digest& name : GetReusableNames()) {
     CacheBlock* block = cache_.FindBlock(name);
     if (block == nullptr || cache_.IsLost(*block)) return;
+    block->disk.is_reused |= pin_kind_ == BlockPin::Kind::kSession;
     blocks_.emplace_back(cache_, *block, pin_kind_);
     provenance_.AddSource(block->provenance);
     DropOpenBlocks();

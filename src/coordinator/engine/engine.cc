@@ -419,6 +419,10 @@ GeneratorStatus Engine::MakeStatus() const {
   status.counters.hedged_rounds = runner_.GetCounters().hedged_rounds;
   status.counters.wrong_shares = runner_.GetWrongShareCount();
   status.counters.repaired_block_shares = repairer_.GetRepairedShareCount();
+  if (archive_) {
+    status.counters.saved_blocks = archive_->GetSavedCount();
+    status.counters.restored_blocks = archive_->GetRestoredCount();
+  }
   status.counters.device_bytes_sent = devices_.GetSentByteCount();
   status.counters.device_bytes_received = devices_.GetReceivedByteCount();
   return status;

@@ -71,6 +71,7 @@ TEST_F(EngineDiskCacheTest, DocumentIsCachedAfterAPowerCutOnAnyOwnerAndOnlyForIt
   for (const uint32_t owner : {0, 1}) {
     CutPower();
     EXPECT_EQ(AskAgain(owner), 640);
+    EXPECT_EQ(SumCounter(&GeneratorCounters::restored_blocks), kBlockCount);
     EXPECT_EQ(SumCounter(&GeneratorCounters::repaired_block_shares), 0);
   }
   EXPECT_EQ(AskAgain(0, "other user"), 0);
@@ -250,6 +251,18 @@ TEST_F(EngineDiskCacheTest, FilesAreDeletedAfterTheRetentionPeriod) {
     EXPECT_EQ(directory.CountBlockFiles(), 0) << node;
 }
 
+TEST_F(EngineDiskCacheTest, ReusedDocumentIsSavedBeforeOtherPrompts) {
+  StartStation();
+  cache_directories_[0].latency = {500ms, 500ms};
+  AskAgain(0);
+  AskAgain(0);
+  StartJob(0, "other", MakePrompt(2, kPromptTokenCount), 3);
+  WaitUntil([&] { return cache_directories_[0].CountBlockFiles() == kBlockCount; });
+  cache_directories_[0].latency = {};
+  CutPower();
+  EXPECT_EQ(AskAgain(0), 640);
+}
+
 TEST_F(EngineDiskCacheTest, ExhaustedBudgetLeavesAUsablePrefix) {
   disk_limits_.write_bytes_per_day = 800'000;
   StartStation();
@@ -258,6 +271,7 @@ TEST_F(EngineDiskCacheTest, ExhaustedBudgetLeavesAUsablePrefix) {
              "user");
   ExpectReferenceAnswers();
   const size_t saved_count = cache_directories_[0].CountBlockFiles();
+  EXPECT_EQ(engines_[0]->status.counters.saved_blocks, saved_count);
   EXPECT_THAT(saved_count, ::testing::AllOf(::testing::Gt(0), ::testing::Lt(kBlockCount)));
   for (const auto& [node, directory] : cache_directories_)
     EXPECT_LE(directory.written_bytes, disk_limits_.write_bytes_per_day / 2);

@@ -83,6 +83,9 @@ struct GeneratorCounters {
   uint64_t hedged_rounds = 0;
   uint64_t wrong_shares = 0;
   uint64_t repaired_block_shares = 0;
+  // The metadata files of the disk cache.
+  uint64_t saved_blocks = 0;
+  uint64_t restored_blocks = 0;
   uint64_t device_bytes_sent = 0;
   uint64_t device_bytes_received = 0;
 };

@@ -16,6 +16,7 @@ constexpr std::array kCounterFields = {
     &GeneratorCounters::wrong_shares,      &GeneratorCounters::repaired_block_shares,
     &GeneratorCounters::device_bytes_sent, &GeneratorCounters::device_bytes_received,
     &GeneratorCounters::hedged_rounds,     &GeneratorCounters::slice_tokens,
+    &GeneratorCounters::saved_blocks,      &GeneratorCounters::restored_blocks,
 };
 
 DeviceReport DecodeDeviceReport(const proto::HeartbeatDevice& message) {
