@@ -35,12 +35,12 @@ One profile of each, in µs per layer, without polls. Profiles of one version di
 | Decoding, checks, nonlinear steps and sampling | 2,150, without decoding | 3,120 | 2,780 | About 600, by an estimate of 12 instructions for each of 408,000 values |
 | The kernel's part of receiving replies | 900 | 1,310 | 550 | 100 for one copy of 730 kB |
 | The kernel's part of sending | 300 | 310 | 380 | 270 for bare sockets |
-| Ciphers, messages and scheduling | About 3,600, with decoding | 2,650 | 2,420 | 250 for SHA-256 and AES |
+| Ciphers, messages and scheduling | About 3,600, with decoding | 2,550 | 2,480 | 250 for SHA-256 and AES |
 | Of the rows above, allocation | | 950 | 600 | |
 | The control loop | 700 | 790 | 860 | |
 | The code check | | 790 | 540, and 350 of yields | |
 
-Attention did not change, so its row shows the noise. No function outside it has more than 5% of the time. The arithmetic takes four times its estimate, and the samples point at cache misses: a layer writes and reads an estimated 6 MB, which
+Attention did not change, so its row shows the noise. No other function of the engine has more than 5% of the time. The arithmetic takes four times its estimate, and the samples point at cache misses: a layer writes and reads an estimated 6 MB, which
 the devices' weights evict from the shared cache within milliseconds. At 6 GB/s those bytes alone take 1 ms.
 
 ## Each change
@@ -90,7 +90,7 @@ So the devices bind, and halving the owner would now gain 6%. Messages are 2.6 o
 |---|---|
 | All replies up to 60 kB by UDP | Prompts overflowed the switch's queue every second, and the suspensions then kept the answers on TCP too. Hence the limit of 10 kB |
 | Announcing the sequence only after a pause | A test showed that a device that keeps sending into a firewall was silent until 1 MiB was unacknowledged |
-| Sleeping once long yields take 5% of the time | etcd and the control loop reached that on a shared core. The limit is now 25% |
+| Sleeping once long yields take 5% of the time | Coordinators with one core reached that in a normal run, and stopped polling. The limit is now 25% |
 | Huge pages for the heap, by `glibc.malloc.hugetlb` | No difference in the profile |
 | Checking gate and up tile by tile | Not built: an estimated gain of under 1%, and values that wait for their use would escape the check |
 | A rolling window in place of gate and up's whole result | Not built: an estimated 4% of the owner's time, and only where no digests are needed |
