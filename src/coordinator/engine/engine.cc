@@ -182,7 +182,8 @@ void Engine::StartPasses() {
   EngineSnapshot snapshot = MakeSnapshot();
   for (size_t index = 0; index < is_runnable.size(); ++index)
     snapshot.sessions[index].is_runnable = is_runnable[index];
-  const PassPlan plan = PlanPasses(snapshot);
+  PassPlan plan = PlanPasses(snapshot);
+  sessions_.ShareRows(plan);
   if (plan.restarts_answer_passes) {
     for (AnswerPipeline& answers : answers_) answers.pipeline.AbandonPass();
     return RequestPass();
@@ -389,10 +390,11 @@ GeneratorStatus Engine::MakeStatus() const {
       .pause_reason = DescribePause(),
       .impairment_reason = DescribeImpairment(),
       .shard_count = options_.model.GetConfig().GetMatrixCount(),
-      .running_job_count = sessions_.GetLoad().session_count(),
+      .running_job_count = static_cast<uint32_t>(sessions_.GetAdmittedSessions().size()),
       .waiting_job_count = static_cast<uint32_t>(sessions_.GetWaitingCount()),
       .block_limit = sessions_.GetBlockLimit(),
       .session_limit = sessions_.GetSessionLimit(),
+      .is_background_paused = sessions_.IsBackgroundPaused(),
       .prefilling_jobs = sessions_.ListPrefillingJobs(),
       .stale_standby_request_ids = sessions_.ListStaleStandbyRequests(),
       .decode_pass_time = duration_cast<std::chrono::microseconds>(decode_pass_time_),

@@ -43,12 +43,13 @@ struct Session {
 
   InferenceJob job;
   RedundantCopies<InferenceJob> job_copies{job};
+  const uint32_t scope_hash = DigestHash()(ComputeDigest(ViewBytes(job.cache_scope)));
   sampling::TokenSampler sampler;
   std::shared_ptr<CachedSequence> sequence;  // Null until the session is admitted.
   Lookup lookup = Lookup::kNotStarted;       // For prefixes that other owners have.
-  bool is_replay = false;  // Every row from the last one of the prompt on gets a sample.
-  bool is_stopped = false;
-  bool is_in_pass = false;               // Only the pass may change the sequence then.
+  bool is_replay = false;   // Every row from the last one of the prompt on gets a sample.
+  bool is_stopped = false;  // Or paused. A pass discards its rows.
+  bool is_in_pass = false;  // Only the pass may change the sequence then.
   bool was_job_damaged_in_pass = false;  // The pass must then be discarded.
   uint64_t model_epoch = 0;              // Model::GetDamageEpoch at the start of its last chunk.
 

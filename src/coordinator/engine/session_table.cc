@@ -45,6 +45,7 @@ void SessionTable::AddJob(InferenceJob job, const text::TextCodec& codec) {
     const auto position = std::ranges::upper_bound(waiting_, get_order(session), {}, get_order);
     waiting_.insert(position, std::move(session));
   }
+  UpdatePauses();
 }
 
 void SessionTable::RemoveJob(const std::string& request_id) {
@@ -59,7 +60,7 @@ void SessionTable::RemoveSession(const std::string& request_id) {
   const std::shared_ptr<Session> session = FindSession(request_id);
   if (session == nullptr) return;
   session->is_stopped = true;
-  std::erase(admitted_, session);
+  for (SessionList* sessions : {&admitted_, &paused_, &deferred_}) std::erase(*sessions, session);
   std::erase(waiting_, session);
 }
 
@@ -101,7 +102,12 @@ void SessionTable::HandleTick(uint32_t other_open_block_count) {
   if (devices_.GetExcessRoundTrip() > Duration::zero() && CountSlowTakeovers() == 0)
     standby_store_.RequestBlockValues();
   tails_.HandleTick();
+  UpdatePauses();
   std::vector<RankedSequence> sequences;
+  for (const auto& session : paused_) {
+    sequences.push_back({session->sequence.get(), UINT32_MAX});
+    session->sequence->RefreshContext(session->is_in_pass);
+  }
   for (const auto& session : admitted_) {
     sequences.push_back({session->sequence.get(), session->job.GetMaxTotalTokenCount()});
     // Peers subtract the job's reserved blocks from their limits, even while it cannot run.
@@ -117,7 +123,8 @@ void SessionTable::HandleTick(uint32_t other_open_block_count) {
   }
   RankSequences(std::move(sequences));
   UpdateStandbys();
-  cache_.SetLimits(GetBlockLimit(), admitted_.size() + standby_store_.GetSessionCount() +
+  cache_.SetLimits(GetBlockLimit(), admitted_.size() + paused_.size() +
+                                        standby_store_.GetSessionCount() +
                                         tails_.GetTails().size() + other_open_block_count);
 }
 
@@ -144,7 +151,9 @@ bool SessionTable::TouchCachedPrompt(const InferenceJob& job) {
 }
 
 std::vector<bool> SessionTable::PrepareSessions() {
+  UpdatePauses();
   AdmitWaitingSessions();
+  while (!waiting_.empty() && EvictPausedSession()) AdmitWaitingSessions();
   std::vector<bool> is_runnable;
   uint64_t backlog_row_count = 0;
   for (const auto& session : admitted_) {
@@ -188,6 +197,7 @@ proto::CoordinatorLoad SessionTable::GetLoad() const {
   load.set_session_count(admitted_.size());
   load.set_decoding_session_count(decoding_count);
   load.set_defers_moves(CountSlowTakeovers() > 0 || standby_store_.IsCopyingBlocks());
+  AddPriorityLoad(load);
   return load;
 }
 
@@ -202,9 +212,16 @@ std::vector<JobProgress> SessionTable::ListPrefillingJobs() const {
                     static_cast<uint32_t>(session->sequence->GetTokens().size()),
                     session->pass_row_count + session->partial_row_count, has_turn});
   }
-  for (const auto& session : waiting_) {
-    jobs.push_back({session->job.request_id, 0, static_cast<uint32_t>(session->job.tokens.size())});
+  for (const auto& session : paused_) {
+    jobs.push_back({session->job.request_id, session->sequence->GetComputedCount(),
+                    static_cast<uint32_t>(session->sequence->GetTokens().size()),
+                    session->pass_row_count});
   }
+  const auto add_waiting_job = [&](const std::shared_ptr<Session>& session) {
+    jobs.push_back({session->job.request_id, 0, static_cast<uint32_t>(session->job.tokens.size())});
+  };
+  std::ranges::for_each(waiting_, add_waiting_job);
+  std::ranges::for_each(deferred_, add_waiting_job);
   return jobs;
 }
 
@@ -217,13 +234,16 @@ std::set<std::string> SessionTable::ListStaleStandbyRequests() const {
         !standby_sender_.IsCurrent(id, *session->sequence))
       ids.insert(id);
   }
+  for (const auto& session : paused_) ids.insert(session->job.request_id);
   return ids;
 }
 
 std::shared_ptr<Session> SessionTable::FindSession(const std::string& request_id) const {
   const auto has_id = [&](const auto& session) { return session->job.request_id == request_id; };
-  const auto admitted = std::find_if(admitted_.begin(), admitted_.end(), has_id);
-  if (admitted != admitted_.end()) return *admitted;
+  for (const SessionList* sessions : {&admitted_, &paused_, &deferred_}) {
+    if (const auto found = std::ranges::find_if(*sessions, has_id); found != sessions->end())
+      return *found;
+  }
   const auto waiting = std::find_if(waiting_.begin(), waiting_.end(), has_id);
   return waiting == waiting_.end() ? nullptr : *waiting;
 }
@@ -250,7 +270,8 @@ void SessionTable::AdmitWaitingSessions() {
                                             peers_.CountOrphanedBlocks());
   const uint32_t session_limit = GetSessionLimit();
   uint32_t block_count = GetLoad().reserved_block_count();
-  for (auto next = waiting_.begin(); next != waiting_.end() && admitted_.size() < session_limit;) {
+  for (auto next = waiting_.begin();
+       next != waiting_.end() && admitted_.size() + paused_.size() < session_limit;) {
     // A damaged token count could keep the job waiting forever.
     VerifyJob(**next, cache_.GetDamageCounter());
     const uint32_t token_count = (*next)->job.GetMaxTotalTokenCount();
@@ -270,6 +291,8 @@ void SessionTable::AdmitWaitingSessions() {
 
 void SessionTable::AdmitSession(std::shared_ptr<Session> session) {
   VerifyJob(*session, cache_.GetDamageCounter());
+  // An evicted session still has its tokens.
+  if (session->sequence != nullptr) return admitted_.push_back(std::move(session));
   const InferenceJob& job = session->job;
   session->sequence = std::make_shared<CachedSequence>(cache_, job.tokens, job.cache_scope);
   session->admission_prefill_count = prefill_count_;

@@ -48,6 +48,9 @@ class SessionTable {
   std::vector<bool> PrepareSessions();
   // Describes the admitted sessions, none of them as runnable.
   std::vector<SessionSnapshot> MakeSnapshots() const;
+  // Applies LimitUserShares to a plan for those snapshots.
+  void ShareRows(PassPlan& plan) const;
+  bool IsBackgroundPaused() const { return is_background_paused_; }
   const SessionList& GetAdmittedSessions() const { return admitted_; }
   std::vector<const CachedSequence*> ListSequences() const;
   const StandbyStore& GetStandbyStore() const { return standby_store_; }
@@ -80,6 +83,14 @@ class SessionTable {
   bool AwaitLocalBlock(const Session& session);
   BlockIntent AwaitBlockForCoordinator(const Digest& name, uint32_t index);
 
+  // session_priorities.cc has this group.
+  // Adds the foreground scopes, and the memory of the paused sessions.
+  void AddPriorityLoad(proto::CoordinatorLoad& load) const;
+  std::vector<uint32_t> ListForegroundScopes() const;  // Of the whole station.
+  void UpdatePauses();
+  // Releases the memory of one paused session. Returns false if it cannot.
+  bool EvictPausedSession();
+
   const EventLoop& loop_;
   BlockCache& cache_;
   const DevicePool& devices_;
@@ -92,6 +103,10 @@ class SessionTable {
   TailStore tails_;
   std::deque<std::shared_ptr<Session>> waiting_;  // Started answers first, then by age.
   SessionList admitted_;                          // In the order of admission.
+  // While is_background_paused_, the background sessions are in these two lists instead.
+  SessionList paused_;    // They keep their memory.
+  SessionList deferred_;  // They have none.
+  bool is_background_paused_ = false;
   uint64_t prefill_count_ = 0;
   RecomputationOrder recomputation_order_;
   size_t standby_turn_ = 0;  // Selects the session whose standby is updated first.

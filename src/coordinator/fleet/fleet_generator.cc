@@ -83,15 +83,25 @@ uint32_t FleetGenerator::CountOwnBlocks(std::optional<uint32_t> peer_index) cons
   return block_count;
 }
 
+std::pair<uint32_t, uint32_t> FleetGenerator::MeasureBackgroundLoad() const {
+  std::pair<uint32_t, uint32_t> load;
+  for (const auto& [request_id, own] : jobs_) {
+    if (!own.peer_index && own.job.is_background)
+      load = {load.first + 1, load.second + CountJobBlocks(own.job)};
+  }
+  return load;
+}
+
 uint32_t FleetGenerator::CountFreeHostingSlots(bool is_adoption) const {
   if (!IsEngineReady() || is_engine_full_ || is_impaired_) return 0;
   const uint32_t job_limit =
       std::min(options_.max_hosting_job_count * (is_adoption ? 2 : 1), engine_session_limit_);
-  return job_limit - std::min(job_limit, CountEngineJobs());
+  return job_limit - std::min(job_limit, CountForegroundJobs());
 }
 
 uint32_t FleetGenerator::CountFreeHostingBlocks() const {
-  return engine_block_limit_ - std::min(engine_block_limit_, CountEngineBlocks());
+  return engine_block_limit_ -
+         std::min(engine_block_limit_, CountEngineBlocks() - MeasureBackgroundLoad().second);
 }
 
 uint32_t FleetGenerator::CountFreePeerBlocks(uint32_t peer_index) const {
@@ -154,7 +164,8 @@ void FleetGenerator::StartJob(InferenceJob job) {
   if (const std::optional<uint32_t> peer_index = FindAdoptingPeer(own)) {
     return AssignJob(std::move(own), peer_index, /*is_adoption=*/true);
   }
-  const bool stays_local = is_taken_over || CountEngineJobs() < options_.min_local_job_count;
+  const uint32_t job_count = own.job.is_background ? CountEngineJobs() : CountForegroundJobs();
+  const bool stays_local = is_taken_over || job_count < options_.min_local_job_count;
   if ((stays_local && !HasEnginePaused()) || !HasReadyPeer()) {
     return AssignJob(std::move(own), std::nullopt);
   }
@@ -230,6 +241,7 @@ void FleetGenerator::OnStatus(GeneratorStatus status) {
   pass_meter_.RecordLoad(station_load_, engine_status_time_);
   recent_start_count_ = 0;
   is_engine_full_ = status.waiting_job_count > 0;
+  is_background_paused_ = status.is_background_paused;
   engine_block_limit_ = status.block_limit;
   engine_session_limit_ = status.session_limit;
   if (is_engine_full_) ReturnExcessHostedJobs();
@@ -262,6 +274,9 @@ void FleetGenerator::OnReplacementConnected(uint32_t slot, uint32_t generation) 
 void FleetGenerator::RecallStalledJobs() {
   std::vector<std::pair<uint32_t, uint64_t>> stalled_jobs;
   for (auto& [request_id, own] : jobs_) {
+    // MoveDelayedJob moves a paused job as soon as another target can run it.
+    if (own.job.is_background && IsBackgroundPaused(own.peer_index))
+      own.progress_time = loop_.GetTime();
     const Duration timeout = kProgressTimeout + kMaxPrefillTokenTime * own.job.tokens.size();
     if (own.peer_index && loop_.GetTime() - own.progress_time > timeout) {
       ++own.crash_count;
@@ -318,6 +333,7 @@ void FleetGenerator::SendOffer(uint32_t peer_index) {
   offer.set_max_total_token_count(options_.GetMaxTotalTokenCount());
   offer.set_job_limit(hosted_count + CountFreeHostingSlots());
   offer.set_block_limit(host_.CountBlocks(peer_index) + CountFreeHostingBlocks());
+  offer.set_is_background_paused(is_background_paused_);
   offer.set_process_id(options_.process_id);
   offer.set_mask_version(sampling::InferenceParameters::kMaskVersion);
   const PassSample sample = pass_meter_.GetSample(loop_.GetTime());

@@ -110,6 +110,9 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   bool HasEnginePaused() const;
   uint32_t CountOwnJobs(std::optional<uint32_t> peer_index) const;
   uint32_t CountEngineJobs() const { return CountOwnJobs(std::nullopt) + host_.GetJobCount(); }
+  // Returns the own background jobs on the engine, which yield to any other job, and their blocks.
+  std::pair<uint32_t, uint32_t> MeasureBackgroundLoad() const;
+  uint32_t CountForegroundJobs() const { return CountEngineJobs() - MeasureBackgroundLoad().first; }
   uint32_t CountOwnBlocks(std::optional<uint32_t> peer_index) const;
   uint32_t CountEngineBlocks() const {
     return CountOwnBlocks(std::nullopt) + host_.CountBlocks(std::nullopt);
@@ -133,6 +136,7 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   // Of the whole station.
   uint64_t CountStationJobs(std::optional<uint32_t> peer_index) const;
   uint64_t CountPrefillTokens(std::optional<uint32_t> peer_index) const;
+  bool IsBackgroundPaused(std::optional<uint32_t> peer_index) const;
   uint64_t CountPendingTokens(std::optional<uint32_t> peer_index) const;
   PlacementTarget DescribeTarget(std::optional<uint32_t> peer_index) const;
   Targets ListTargets() const;
@@ -190,8 +194,9 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   bool is_impaired_ = false;      // As of the last tick.
   TimePoint unimpaired_time_;     // Of the last tick without an impairment.
   EngineLoad station_load_;       // As of the engine's last status.
-  bool is_engine_ready_ = false;  // These five are from the engine's last status.
+  bool is_engine_ready_ = false;  // These six are from the engine's last status.
   bool is_engine_full_ = false;
+  bool is_background_paused_ = false;
   uint32_t engine_block_limit_ = 0;
   uint32_t engine_session_limit_ = 0;
   TimePoint engine_status_time_;

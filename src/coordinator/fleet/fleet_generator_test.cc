@@ -93,7 +93,9 @@ class FleetGeneratorTest : public ::testing::Test {
       spec.prompt.push_back(1000 + job_count_);
       const uint32_t prompt_length = prefix_length + 1;
       stations_[index]->specs[id] = spec;
-      stations_[index]->fleet.StartJob({id, spec.prompt, prompt_length, spec.parameters});
+      InferenceJob job{id, spec.prompt, prompt_length, spec.parameters};
+      job.is_background = starts_background_jobs_;
+      stations_[index]->fleet.StartJob(job);
     }
     scheduler_.RunFor(milliseconds(450));
   }
@@ -150,6 +152,7 @@ class FleetGeneratorTest : public ::testing::Test {
   testing::RecordingHandler script_handler_;
   std::unique_ptr<Transport> script_;
   uint32_t job_count_ = 0;
+  bool starts_background_jobs_ = false;
 };
 
 TEST_F(FleetGeneratorTest, HostKeepsTheCacheScopesOfUsersAndStationsApart) {
@@ -184,6 +187,25 @@ TEST_F(FleetGeneratorTest, LightLoadStaysAtHomeAndABurstSpreadsEvenly) {
   EXPECT_EQ(GetStatus(0).peer_stations[2].delegated_job_count, 0);
   EXPECT_EQ(GetStatus(2).peer_stations[0].hosted_job_count, 0);
   EXPECT_THAT(stations_[2]->recorder.answers, IsEmpty());
+}
+
+TEST_F(FleetGeneratorTest, BackgroundJobsUseIdlePeersAndLeaveOneWithForegroundWork) {
+  stations_[1]->engine.status.is_background_paused = true;
+  scheduler_.RunFor(seconds(1));
+  starts_background_jobs_ = true;
+  StartJobs(0, 9, 3000);
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(3, 0, 3, 3));
+  EXPECT_TRUE(stations_[2]->engine.jobs.begin()->second.is_background);
+  stations_[2]->engine.status.is_background_paused = true;
+  scheduler_.RunFor(seconds(7));
+  EXPECT_EQ(CountEngineJobs()[2], 0);
+
+  // The background jobs at home send no question to a peer.
+  const size_t home_count = CountEngineJobs()[0];
+  starts_background_jobs_ = false;
+  StartJobs(0, 1);
+  EXPECT_EQ(CountEngineJobs()[0], home_count + 1);
+  ExpectFullAnswers(0);
 }
 
 TEST_F(FleetGeneratorTest, JobsFollowTheirCachedPrefix) {

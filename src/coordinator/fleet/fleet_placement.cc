@@ -1,6 +1,7 @@
 // The methods of FleetGenerator that decide where its own station's jobs run.
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "coordinator/fleet/fleet_generator.h"
@@ -17,7 +18,8 @@ constexpr double kMinMoveSpeedup = 1.5;
 }  // namespace
 
 uint64_t FleetGenerator::CountStationJobs(std::optional<uint32_t> peer_index) const {
-  if (!peer_index) return uint64_t{sibling_load_.job_count} + CountEngineJobs();
+  const uint32_t engine_count = is_background_paused_ ? CountForegroundJobs() : CountEngineJobs();
+  if (!peer_index) return uint64_t{sibling_load_.job_count} + engine_count;
   const proto::FleetOffer& offer = *peers_[*peer_index].offer;
   return uint64_t{offer.sibling_job_count()} + offer.other_job_count() + CountOwnJobs(peer_index);
 }
@@ -32,10 +34,18 @@ uint64_t FleetGenerator::CountPrefillTokens(std::optional<uint32_t> peer_index) 
                                                   : station_load_.prefill_token_count);
 }
 
+bool FleetGenerator::IsBackgroundPaused(std::optional<uint32_t> peer_index) const {
+  if (!peer_index) return is_background_paused_;
+  return peers_[*peer_index].offer && peers_[*peer_index].offer->is_background_paused();
+}
+
 uint64_t FleetGenerator::CountPendingTokens(std::optional<uint32_t> peer_index) const {
-  const uint64_t other_job_count = CountStationJobs(peer_index) - CountOwnJobs(peer_index);
+  const uint64_t other_job_count = peer_index
+                                       ? CountStationJobs(peer_index) - CountOwnJobs(peer_index)
+                                       : uint64_t{sibling_load_.job_count} + host_.GetJobCount();
   uint64_t token_count = other_job_count * kExpectedAnswerTokenCount;
   for (const auto& [request_id, own] : jobs_) {
+    if (own.job.is_background && IsBackgroundPaused(peer_index)) continue;
     if (own.peer_index == peer_index) token_count += EstimateAnswerTokenCount(own.job);
   }
   return token_count + CountPrefillTokens(peer_index);
@@ -79,8 +89,10 @@ FleetGenerator::Targets FleetGenerator::ListTargets() const {
         {std::chrono::microseconds(offer.pass_microseconds()), offer.pass_job_count()});
   }
   const std::vector<double> factors = ComputeSlowness(samples);
-  for (size_t index = 0; index < factors.size(); ++index)
+  for (size_t index = 0; index < factors.size(); ++index) {
     list.targets[index].slowness = factors[index];
+    list.targets[index].is_background_paused = IsBackgroundPaused(list.peer_indexes[index]);
+  }
   return list;
 }
 
@@ -168,8 +180,9 @@ bool FleetGenerator::IsStable(std::optional<uint32_t> peer_index) const {
 }
 
 bool FleetGenerator::MayMove(const OwnJob& own) const {
+  const uint32_t job_count = own.job.is_background ? CountEngineJobs() : CountForegroundJobs();
   return own.MayRunAtPeer() && loop_.GetTime() - own.placement_time >= kMinPlacementAge &&
-         (own.peer_index || CountEngineJobs() > options_.min_local_job_count);
+         (own.peer_index || job_count > options_.min_local_job_count);
 }
 
 bool FleetGenerator::MoveDelayedJob() {
@@ -190,7 +203,9 @@ bool FleetGenerator::MoveDelayedJob() {
     const auto estimate_time = [&](const PlacementTarget& target, uint64_t added_token_count) {
       return target.EstimateTime(target.job_count * answer_count + added_token_count, answer_count);
     };
-    const double time = estimate_time(list.targets[source], own.prefill_token_count);
+    const double time = list.targets[source].Pauses(own.job)
+                            ? INFINITY
+                            : estimate_time(list.targets[source], own.prefill_token_count);
     for (size_t target = 0; target < list.targets.size(); ++target) {
       const double speedup =
           time / estimate_time(list.targets[target],

@@ -28,7 +28,8 @@ std::optional<InferenceJob> JobHost::ReadJob(const proto::FleetJob& message) con
     return {};
   InferenceJob job{.tokens = {message.tokens().begin(), message.tokens().end()},
                    .prompt_token_count = message.prompt_token_count(),
-                   .parameters = *std::move(parameters)};
+                   .parameters = *std::move(parameters),
+                   .is_background = message.is_background()};
   const bool is_valid = ReadDigest(message.model_digest()) == options_.model_digest &&
                         job.prompt_token_count >= 1 &&
                         job.prompt_token_count <= job.tokens.size() &&

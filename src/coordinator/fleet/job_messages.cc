@@ -32,6 +32,7 @@ proto::FleetMessage MakeStartMessage(const InferenceJob& job, uint64_t job_id,
   start.set_model_digest(std::string(ViewText(options.model_digest)));
   start.mutable_tokens()->Add(job.tokens.begin(), job.tokens.end());
   start.set_prompt_token_count(job.prompt_token_count);
+  start.set_is_background(job.is_background);
   start.set_parameters(sampling::EncodeInferenceParameters(job.parameters));
   const std::string& peer_name = options.peer_names[peer_index];
   start.set_cache_scope(

@@ -199,7 +199,7 @@ void SharedPrefixes::AddPrompt(const BlockNamer& namer, std::span<const TokenId>
 
 bool PlacementTarget::CanRun(const InferenceJob& job) const {
   const sampling::InferenceParameters& parameters = job.parameters;
-  return free_job_count > 0 && CountJobBlocks(job) <= free_block_count &&
+  return free_job_count > 0 && !Pauses(job) && CountJobBlocks(job) <= free_block_count &&
          job.GetMaxTotalTokenCount() <= max_total_token_count &&
          ((!parameters.IsMasked() && !parameters.IsValidated()) || !mask_version ||
           parameters.mask_version == *mask_version);

@@ -45,6 +45,7 @@ class SharedPrefixes {
 
 struct PlacementTarget {
   bool CanRun(const InferenceJob& job) const;
+  bool Pauses(const InferenceJob& job) const { return is_background_paused && job.is_background; }
   // Returns a value that is proportional to the time in which it computes `token_count` tokens,
   // while it decodes an answer of `answer_token_count` tokens.
   double EstimateTime(uint64_t token_count, uint32_t answer_token_count) const;
@@ -60,6 +61,7 @@ struct PlacementTarget {
   double slowness = 1;     // See ComputeSlowness.
   std::string station_name;
   std::vector<uint64_t> shared_prefix_names;  // Of its SharedPrefixes.
+  bool is_background_paused = false;
 };
 
 // Returns an index into `targets` for each job, or nullopt if none has room for it. Approximately

@@ -47,6 +47,8 @@ struct InferenceJob {
   std::string last_station_name;  // Computed the last of `tokens`; empty if unknown.
   // By station name: the leading tokens that it has computed for an earlier request of the scope.
   std::map<std::string, uint32_t> cached_token_counts;
+  // It runs only while no coordinator of the computing station has a job without this flag.
+  bool is_background = false;
 
   bool operator==(const InferenceJob&) const = default;
 };
@@ -139,6 +141,7 @@ struct GeneratorStatus {
   // This owner's part of the station's cache blocks and sessions. Not sent in heartbeats.
   uint32_t block_limit = UINT32_MAX;
   uint32_t session_limit = UINT32_MAX;
+  bool is_background_paused = false;  // See InferenceJob::is_background. Not sent in heartbeats.
   std::vector<JobProgress> prefilling_jobs;
   // The running jobs that a takeover by their standby would have to recompute in part.
   std::set<std::string> stale_standby_request_ids;

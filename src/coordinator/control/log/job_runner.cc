@@ -162,7 +162,8 @@ void JobRunner::StartJob(const RequestEntry& entry) {
                    .submission_order = static_cast<uint64_t>(entry.spec_revision),
                    .cache_scope = spec.GetCacheScope(),
                    .crash_count = static_cast<uint32_t>(entry.run_record.crashes.crashes.size()),
-                   .cached_token_counts = CountCachedTokens(mirror_.GetState(), spec)};
+                   .cached_token_counts = CountCachedTokens(mirror_.GetState(), spec),
+                   .is_background = spec.is_background};
   if (!request.station_names.empty()) job.last_station_name = request.station_names.back();
   job.tokens.insert(job.tokens.end(), request.answer.begin(), request.answer.end());
   generator_.StartJob(std::move(job));

@@ -1,0 +1,97 @@
+#include "coordinator/engine/engine_fixture.h"
+#include "coordinator/engine/user_shares.h"
+
+namespace codedlm::coordinator {
+namespace {
+
+class EnginePriorityTest : public EngineFixture {
+ protected:
+  void StartBackgroundJob(uint32_t owner, const std::string& id, const std::vector<TokenId>& prompt,
+                          uint32_t answer_length) {
+    jobs_[id] = {.request_id = id,
+                 .tokens = prompt,
+                 .prompt_token_count = static_cast<uint32_t>(prompt.size()),
+                 .parameters = {.max_token_count = answer_length},
+                 .is_background = true};
+    ResumeJob(owner, id);
+  }
+};
+
+TEST_F(EnginePriorityTest, ForegroundJobPausesTheBackgroundJobsOfAllOwners) {
+  StartStation();
+  for (const uint32_t owner : {0, 1})
+    StartBackgroundJob(owner, std::to_string(owner), MakePrompt(owner, 20), 60);
+  WaitForTokens("1", 3);
+  StartJob(0, "question", MakePrompt(9, 20), 300);
+  scheduler_.RunFor(std::chrono::milliseconds(250));
+  const auto paused_answers = answers_;
+  WaitForTokens("question", 299);
+  for (const char* id : {"0", "1"}) {
+    EXPECT_LT(answers_[id].size(), 60);
+    EXPECT_EQ(answers_[id], paused_answers.at(id));
+  }
+  // The progress clock stands still, and the owner reports no failure.
+  EXPECT_FALSE(engines_[1]->status.prefilling_jobs.at(0).has_turn);
+  EXPECT_TRUE(engines_[1]->status.is_background_paused);
+  EXPECT_EQ(engines_[1]->status.pause_reason, "");
+  ExpectReferenceAnswers();
+  EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
+}
+
+TEST_F(EnginePriorityTest, ForegroundJobWaitsForNoPrefixOfAPausedJob) {
+  StartStation();
+  for (const uint32_t owner : {0, 1}) {
+    const std::vector<TokenId> prompt = MakePrompt(owner, 700);
+    StartBackgroundJob(0, fmt::format("background {}", owner), prompt, 2);
+    scheduler_.RunFor(std::chrono::milliseconds(10));  // Its first pass has started.
+    StartJob(owner, fmt::format("question {}", owner), prompt, 2);
+    ExpectReferenceAnswers();
+  }
+}
+
+TEST_F(EnginePriorityTest, ForegroundJobTakesTheMemoryOfAPausedJob) {
+  block_capacity_ = 3 * CountReservedBlocks(300);
+  StartStation();
+  StartBackgroundJob(0, "background", MakePrompt(1, 200), 100);
+  WaitForTokens("background", 5);
+  StartJob(0, "question", MakePrompt(2, 290), 10);
+  WaitForTokens("question", 10);
+  EXPECT_LT(answers_["background"].size(), 10);
+  ExpectReferenceAnswers();
+}
+
+TEST_F(EnginePriorityTest, ManyAnswersOfOneUserTakeTurnsBesideAnotherUser) {
+  StartStation();
+  for (int index = 0; index < 16; ++index)
+    StartJob(0, std::to_string(index), MakePrompt(index, 2), 40, "heavy");
+  WaitForTokens("15", 2);
+  StartJob(0, "question", MakePrompt(99, 2), 41, "light");
+  WaitForTokens("question", 1);
+  auto earlier_answers = answers_;
+  WaitForTokens("question", 41);
+  for (int index = 0; index < 16; ++index) {
+    const std::string id = std::to_string(index);
+    EXPECT_NEAR(answers_[id].size() - earlier_answers[id].size(), 40 * kLimitedAnswerCount / 16, 2);
+  }
+  ExpectReferenceAnswers();
+}
+
+TEST(UserSharesTest, LimitNeedsALightUserAndPutsItsPromptFirst) {
+  const std::vector<SessionShare> sessions = {{1}, {1}, {2}};
+  std::vector<uint32_t> scopes(kMaxUnlimitedSessionCount + 1, 1);
+  const auto limit_plan = [&](std::vector<size_t> prompts) {
+    PassPlan plan{.prompts = std::move(prompts), .prompt_row_count = 100};
+    LimitUserShares(sessions, scopes, plan);
+    return std::pair(plan.prompts, plan.prompt_row_count);
+  };
+  using Expected = std::pair<std::vector<size_t>, uint32_t>;
+  EXPECT_EQ(limit_plan({0, 1}), Expected({0, 1}, 100));
+  scopes.push_back(2);
+  EXPECT_EQ(limit_plan({0, 1}), Expected({0, 1}, kLimitedPromptRowCount));
+  EXPECT_EQ(limit_plan({0, 1, 2}), Expected({2}, 100));
+  scopes.insert(scopes.end(), kMaxLightSessionCount, 2);
+  EXPECT_EQ(limit_plan({0, 1, 2}), Expected({0, 1, 2}, 100));
+}
+
+}  // namespace
+}  // namespace codedlm::coordinator

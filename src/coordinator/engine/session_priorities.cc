@@ -1,0 +1,72 @@
+// The methods of SessionTable that pause background sessions and divide passes among users.
+
+#include <algorithm>
+
+#include "coordinator/engine/session_table.h"
+#include "coordinator/engine/user_shares.h"
+
+namespace codedlm::coordinator {
+
+void SessionTable::AddPriorityLoad(proto::CoordinatorLoad& load) const {
+  const auto add_scope = [&](const std::shared_ptr<Session>& session) {
+    if (!session->job.is_background) load.add_foreground_scopes(session->scope_hash);
+  };
+  std::ranges::for_each(admitted_, add_scope);
+  std::ranges::for_each(waiting_, add_scope);
+  for (const auto& session : paused_) {
+    load.set_session_count(load.session_count() + 1);
+    load.set_reserved_block_count(load.reserved_block_count() +
+                                  CountReservedBlocks(session->job.GetMaxTotalTokenCount()));
+  }
+}
+
+std::vector<uint32_t> SessionTable::ListForegroundScopes() const {
+  proto::CoordinatorLoad load;
+  AddPriorityLoad(load);
+  for (uint32_t peer = 0; peer < peers_.GetCoordinatorCount(); ++peer) {
+    if (!peers_.IsResponsive(peer)) continue;
+    load.mutable_foreground_scopes()->MergeFrom(
+        peers_.GetCoordinatorLoad(peer).foreground_scopes());
+  }
+  return {load.foreground_scopes().begin(), load.foreground_scopes().end()};
+}
+
+// All owners use the same devices, so a foreground session of any of them pauses these.
+void SessionTable::UpdatePauses() {
+  is_background_paused_ = !ListForegroundScopes().empty();
+  const auto move_sessions = [this](auto& source, auto& destination) {
+    const auto moved = std::ranges::stable_partition(
+        source, [](const auto& session) { return !session->job.is_background; });
+    for (const auto& session : moved) {
+      session->is_stopped = is_background_paused_;
+      destination.push_back(session);
+    }
+    source.erase(moved.begin(), moved.end());
+  };
+  if (is_background_paused_) {
+    move_sessions(admitted_, paused_);
+    move_sessions(waiting_, deferred_);
+  } else {
+    move_sessions(paused_, admitted_);
+    move_sessions(deferred_, waiting_);
+  }
+}
+
+bool SessionTable::EvictPausedSession() {
+  if (paused_.empty() || paused_.back()->is_in_pass) return false;
+  Session& session = *paused_.back();
+  session.sequence->TruncateBlocks(0);
+  if (session.lookup == Session::Lookup::kDone) session.lookup = Session::Lookup::kNotStarted;
+  deferred_.insert(deferred_.begin(), std::move(paused_.back()));
+  paused_.pop_back();
+  return true;
+}
+
+void SessionTable::ShareRows(PassPlan& plan) const {
+  std::vector<SessionShare> shares;
+  for (const auto& session : admitted_)
+    shares.push_back({session->scope_hash, session->is_in_pass && session->IsDecoding()});
+  LimitUserShares(shares, ListForegroundScopes(), plan);
+}
+
+}  // namespace codedlm::coordinator
