@@ -49,6 +49,9 @@ busy as gigabit links with `13b`. The usual token gap is 0.6 to 1.5 s. Each faul
   A peer now counts as responsive only if its load report shows that it hears this coordinator too.
 - **A port that delays frames by 0.6 s got an answer back** after the hold time, and that answer waited up to 3.7 s: two round trips passed before its first round opened. Pings show such a delay while
   the coordinator is idle, so they now prevent its reinstatement. They do not start a demotion, because a prompt's shares can delay them on a healthy link.
+- **A lost commit let an owner outrun its standby.** Its reads had recovered while the commit waited for its timeout of 2 s. The balancer then moved an answer, which recomputed 49 positions: a gap of 3.6 s. A commit in flight now counts as a delay too.
+- **A slow port had no reference** while the peers were idle, or had only answers beside its prompt. Delayed pings now decide those cases. The second is the likely cause of one gap of 8.6 s on an overloaded machine, which was not reproduced.
+- **A coordinator that ended an outage of the store demoted the survivor,** whose next read was up to 0.5 s away. A peer is now no reference for the replica's lag during its first 0.7 s.
 
 ## The cost
 

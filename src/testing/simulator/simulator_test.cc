@@ -154,8 +154,9 @@ TEST_F(SimulatorTest, BitFlipsChangeNoTokenAndExcludeNoDevice) {
 TEST_F(SimulatorTest, SickCoordinatorAddsAtMostThreeSecondsToATokenGap) {
   std::vector<uint64_t> seeds(kSeedsPerProfile / 3);
   std::iota(seeds.begin(), seeds.end(), kFirstSickCoordinatorSeed);
-  // A coordinator that receives nothing offers a slice, and ports that delay frames by 0.6 s.
-  seeds.insert(seeds.end(), {5'001'000'648, 5'001'001'185, 5'001'002'596});
+  // A coordinator that receives nothing offers a slice, ports that delay frames, and a lost commit.
+  seeds.insert(seeds.end(),
+               {5'001'000'648, 5'001'001'185, 5'001'001'874, 5'001'002'298, 5'001'002'596});
   RunSeeds(seeds, {"demotions", "resumed answers"});
 }
 

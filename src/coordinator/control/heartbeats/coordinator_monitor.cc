@@ -158,10 +158,10 @@ void CoordinatorMonitor::ApplyDemotionRule() {
   const TimePoint time = loop_.GetTime();
   // While this process was stopped, it could not have received a confirmation.
   const auto [current, recent_worst] =
-      lag_meter_.MeasureLag(std::min(mirror_.GetConfirmationDelay(), time - listening_since_));
+      lag_meter_.MeasureLag(std::min(mirror_.GetConfirmationDelay(), time - listening_since_),
+                            generator_status_.ping_delay);
   reported_lag_ = recent_worst;
   DemotionInput input{.time = time, .own = current, .hears_majority = HearsMajority()};
-  input.own.ping_delay = generator_status_.ping_delay;
   bool has_ready_follower = false;
   for (uint32_t id = 0; id < peers_.size(); ++id) {
     const proto::Heartbeat& heartbeat = peers_[id].heartbeat;

@@ -29,15 +29,21 @@ bool ExceedsReference(double cost, double reference_cost) {
 
 // On equal hardware, larger or more concurrent rounds raise the latency but not the cost per byte,
 // and smaller or fewer ones do the opposite. So no difference in the workload raises both.
-bool HasSlowerRounds(const LagSample& sample, const RoundCost& reference) {
+bool HasSlowerRounds(const LagSample& sample, const LagSample& peer) {
   const RoundCost& cost = sample.round_cost;
+  const RoundCost& reference = peer.round_cost;
+  // Rounds that only wait at the devices do not delay the pings.
+  const bool are_pings_delayed =
+      sample.ping_delay > std::max(kMaxPingDelay, kMaxLagRatio * peer.ping_delay);
+  // The peer is idle. Only a prompt's rounds are large enough to delay pings on a healthy link.
+  if (reference.seconds_per_byte == 0)
+    return are_pings_delayed && cost.seconds_per_byte > 0 && cost.bulk_latency_seconds == 0;
   if (!ExceedsReference(cost.seconds_per_byte, reference.seconds_per_byte)) return false;
   const auto latency = cost.interactive_latency_seconds > 0
                            ? &RoundCost::interactive_latency_seconds
                            : &RoundCost::bulk_latency_seconds;
-  if (reference.*latency > 0) return ExceedsReference(cost.*latency, reference.*latency);
-  // The peer has no rounds of this kind. If these only waited at the devices, pings would not.
-  return sample.ping_delay > kMaxPingDelay;
+  return reference.*latency > 0 ? ExceedsReference(cost.*latency, reference.*latency)
+                                : are_pings_delayed;
 }
 
 std::optional<LagCause> FindLagBehindPeers(const DemotionInput& input) {
@@ -69,7 +75,7 @@ std::optional<LagCause> FindLagCause(const LagSample& sample, const LagSample& r
       std::min(kMinRunningFraction, reference.running_fraction / kMaxLagRatio)) {
     return LagCause::kLoop;
   }
-  if (HasSlowerRounds(sample, reference.round_cost)) return LagCause::kRounds;
+  if (HasSlowerRounds(sample, reference)) return LagCause::kRounds;
   return std::nullopt;
 }
 

@@ -22,7 +22,7 @@ struct LagSample {
   Duration replica_delay{};     // See Mirror::GetConfirmationDelay.
   double running_fraction = 1;  // Of the control loop.
   RoundCost round_cost;
-  // Of the median device; zero for a peer. Alone it demotes nobody, because large rounds raise it.
+  // Of the median device. Alone it demotes nobody, because large rounds raise it.
   Duration ping_delay{};
 };
 

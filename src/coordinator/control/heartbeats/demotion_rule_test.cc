@@ -73,6 +73,14 @@ TEST(FindLagCauseTest, DelayedPingsShowTheSlowPortOfTheOnlyOwnerWithAPrompt) {
             std::nullopt);
 }
 
+TEST(FindLagCauseTest, DelayedPingsShowTheSlowPortOfTheOnlyOwnerWithAnswers) {
+  const LagSample answering{.round_cost = {1e-6, 0.5, 0}, .ping_delay = 500ms};
+  EXPECT_EQ(FindLagCause(answering, /*reference=*/{}), LagCause::kRounds);
+  // Slow devices, and a lone prompt that fills a healthy link.
+  EXPECT_EQ(FindLagCause(answering, {.ping_delay = 400ms}), std::nullopt);
+  EXPECT_EQ(FindLagCause({.round_cost = {1e-8, 0.5, 1}, .ping_delay = 500ms}, {}), std::nullopt);
+}
+
 TEST_F(DemotionRuleTest, HoldTimeTriplesWithEachRelapseAndResetsAfterAHealthyPeriod) {
   for (const Duration expected : {3s, 9s, 27s, 81s, 243s, 300s, 300s}) {
     ApplySample(kSlowSample);

@@ -133,6 +133,7 @@ proto::HeartbeatLag EncodeLagSample(const LagSample& sample) {
   message.set_round_seconds_per_byte(sample.round_cost.seconds_per_byte);
   message.set_interactive_latency_seconds(sample.round_cost.interactive_latency_seconds);
   message.set_bulk_latency_seconds(sample.round_cost.bulk_latency_seconds);
+  message.set_ping_delay_nanoseconds(sample.ping_delay.count());
   return message;
 }
 
@@ -140,7 +141,8 @@ LagSample DecodeLagSample(const proto::HeartbeatLag& message) {
   return {Duration(message.replica_delay_nanoseconds()),
           message.running_fraction(),
           {message.round_seconds_per_byte(), message.interactive_latency_seconds(),
-           message.bulk_latency_seconds()}};
+           message.bulk_latency_seconds()},
+          Duration(message.ping_delay_nanoseconds())};
 }
 
 }  // namespace codedlm::coordinator

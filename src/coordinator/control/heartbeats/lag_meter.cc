@@ -31,6 +31,7 @@ double ComputeMeanLatency(const RoundTotals::Class& first, const RoundTotals::Cl
 
 LagSample CombineWorst(LagSample worst, const LagSample& sample) {
   worst.replica_delay = std::max(worst.replica_delay, sample.replica_delay);
+  worst.ping_delay = std::max(worst.ping_delay, sample.ping_delay);
   worst.running_fraction = std::min(worst.running_fraction, sample.running_fraction);
   for (const auto field : {&RoundCost::seconds_per_byte, &RoundCost::interactive_latency_seconds,
                            &RoundCost::bulk_latency_seconds}) {
@@ -59,10 +60,10 @@ void LagMeter::RecordRoundTotals(const RoundTotals& totals) {
   while (time - round_totals_.front().first > kRoundWindow) round_totals_.pop_front();
 }
 
-LagMeter::Measurement LagMeter::MeasureLag(Duration replica_delay) {
+LagMeter::Measurement LagMeter::MeasureLag(Duration replica_delay, Duration ping_delay) {
   const TimePoint time = loop_.GetTime();
   LagSample sample{replica_delay, MeasureRunningFraction(),
-                   MeasureRoundCost(kRoundWindow, kMinReferenceBusyTime)};
+                   MeasureRoundCost(kRoundWindow, kMinReferenceBusyTime), ping_delay};
   samples_.emplace_back(time, sample);
   while (time - samples_.front().first > kWorstSampleWindow) samples_.pop_front();
   LagSample worst = sample;

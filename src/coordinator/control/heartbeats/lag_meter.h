@@ -27,7 +27,7 @@ class LagMeter {
   // `totals` may restart from zero.
   void RecordRoundTotals(const RoundTotals& totals);
   // Call with each heartbeat.
-  Measurement MeasureLag(Duration replica_delay);
+  Measurement MeasureLag(Duration replica_delay, Duration ping_delay);
 
  private:
   template <typename T>

@@ -345,9 +345,10 @@ class ReplicatedRequestLog final : public RequestLog {
     peers_.SendHeartbeats();
     const Demotion& demotion = peers_.GetDemotion();
     mirror_.SetCutOff(demotion.is_cut_off);
+    const Duration delay = std::max(mirror_.GetConfirmationDelay(), jobs_.GetCommitDelay());
     const LagState lag{.is_demoted = demotion.cause.has_value() ||
                                      mirror_.GetState().IsQuarantined(options_.coordinator_id),
-                       .are_commits_delayed = mirror_.GetConfirmationDelay() >= kHeartbeatInterval};
+                       .are_commits_delayed = delay >= kHeartbeatInterval};
     if (std::exchange(lag_, lag) != lag) generator_.SetLagState(lag);
     upgrader_.RunTick();
     assigner_.RunTick();

@@ -25,7 +25,8 @@ void Committer::CommitTransaction(store::Transaction transaction) {
   ++counters_.transactions;
   attempt_guard_.emplace();
   attempt_term_ = mirror_.GetTerm();
-  attempt_deadline_ = loop_.GetTime() + kAttemptTimeout;
+  attempt_start_time_ = loop_.GetTime();
+  attempt_deadline_ = attempt_start_time_ + kAttemptTimeout;
   auto on_result = [this](Result<store::StorePosition> position) {
     if (!position.IsOk()) {
       attempt_deadline_ = {};  // The next check ends the attempt, which limits the retry rate.
@@ -37,6 +38,10 @@ void Committer::CommitTransaction(store::Transaction transaction) {
   };
   store_.CommitTransaction(std::move(transaction), attempt_guard_->WrapCallback(on_result));
   loop_.ScheduleTask(kCheckInterval, attempt_guard_->WrapCallback([this] { CheckAttempt(); }));
+}
+
+Duration Committer::GetAttemptAge() const {
+  return attempt_guard_ ? loop_.GetTime() - attempt_start_time_ : Duration();
 }
 
 void Committer::CheckAttempt() {

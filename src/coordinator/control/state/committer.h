@@ -18,6 +18,8 @@ class Committer {
             EventLoop::Task on_idle);
 
   bool IsIdle() const { return !attempt_guard_ && mirror_.IsLoaded(); }
+  // Returns zero without an attempt in flight.
+  Duration GetAttemptAge() const;
   // Requires IsIdle. Does nothing if `transaction` has no writes.
   void CommitTransaction(store::Transaction transaction);
 
@@ -32,6 +34,7 @@ class Committer {
   EventLoop::Task on_idle_;
   std::optional<CallbackGuard> attempt_guard_;  // Exists during an attempt.
   uint64_t attempt_term_ = 0;
+  TimePoint attempt_start_time_;
   TimePoint attempt_deadline_;
 };
 
