@@ -447,6 +447,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [link-reset-cancels-connected-client](link-reset-cancels-connected-client.md): A connection reset right after a pause cancelled the call of a connected client.
 - [long-pass-is-refused](long-pass-is-refused.md): A prompt was refused although its rounds kept finishing, because one pass took longer than the timeout.
 - [lower-k-acknowledges-long-request](lower-k-acknowledges-long-request.md): At a lower k, the station acknowledged requests that its cache could not hold, and then refused them
+- [move-past-standby-recomputes](move-past-standby-recomputes.md): An answer whose owner and standby are demoted together recomputes its open block
 - [moves-cancel-cache-round-timeout](moves-cancel-cache-round-timeout.md): A request whose cache needed a withholding device moved between owners, and could be refused within the fault budget.
 - [partitioned-owner-pins-devices](partitioned-owner-pins-devices.md): An owner that was cut off from the other coordinators kept its blocks pinned, and the others paused and refused requests.
 - [paused-coordinator-fills-devices](paused-coordinator-fills-devices.md): With one coordinator paused, the finished requests in its cache kept the others from storing blocks
