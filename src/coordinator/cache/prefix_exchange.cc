@@ -33,13 +33,11 @@ void PrefixExchange::HandleTick(bool is_owner_prefilling) {
     if (is_owner_prefilling) lookup.progress_tick = tick;
     if (tick - lookup.progress_tick >= kPendingTimeoutTicks) {
       lookup.on_done();
-    } else if (lookup.is_disk_pending) {
-      ContinueLookup(lookup);
-    } else if (!peers_.IsResponsive(lookup.peer) ||
-               tick - lookup.query_tick >= kReplyTimeoutTicks) {
+    } else if (!lookup.is_disk_pending && (!peers_.IsResponsive(lookup.peer) ||
+                                           tick - lookup.query_tick >= kReplyTimeoutTicks)) {
       SkipPeer(lookup);
       ContinueLookup(lookup);
-    } else if (lookup.is_peer_pending) {
+    } else if (lookup.is_peer_pending || lookup.is_disk_pending) {
       ContinueLookup(lookup);
     } else {
       lookups_.emplace(query_id, std::move(lookup));
