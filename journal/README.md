@@ -69,6 +69,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [block-sketches](block-sketches.md): the memory of sketches and of the LM head
 - [background-sealing](background-sealing.md): keeping the cache's work out of the passes
 - [cache-repair](cache-repair.md): who rebuilds a lost share
+- [disk-cache](disk-cache.md): resuming after a power cut, and the order of recomputations
 - [cache-admission](cache-admission.md): dividing memory between three owners
 - [end-user-caches](end-user-caches.md): separating the people who share one API key
 - [cache-failover](cache-failover.md): rebuilds and failover under 25 long sessions
