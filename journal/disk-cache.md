@@ -56,7 +56,7 @@ A station of 0.4.0 was upgraded in three steps, with a power cut after each. Wit
 The first simulator run of 4,400 seeds found two faults of the design.
 
 - A lookup waited for the index to be read, so a card that hung from the start delayed a takeover by 4 s. Lookups now never wait for that, and are repeated when a disk becomes available.
-- After a bit flip and a power cut of the devices, a prompt waited forever without a pause. The likely cause was a damaged storage name, whose load is answered but never reaches its block; the seed no longer reproduced on the next build.
+- After a bit flip and a power cut of the devices, a prompt waited forever without a pause. The seed no longer reproduced on the next build, but a unit test with a damaged storage name did: the load is answered, and the answer never reaches its block.
   Such a block now counts as answered.
 
 The fuzzer's first finding was its own: with a fixed key, it copied a valid file out of an earlier input's comparisons.
