@@ -19,8 +19,6 @@ uint32_t CountRows(const std::vector<SessionChunk>& chunks) {
   return row_count;
 }
 
-bool CanRide(const SessionChunk& prompt) { return !prompt.session->sequence->FindCommonSlots(); }
-
 }  // namespace
 
 Engine::AnswerPipeline::AnswerPipeline(const LaneServices& services, Engine& engine)
@@ -63,8 +61,14 @@ Engine::Engine(EngineOptions options, EventLoop& loop, Transport& devices,
       key_monitor_(loop, options_.weight_keys, options_.load_weight_keys, options_.damage),
       weight_rounds_(options_.model, options_.code, options_.weight_keys, options_.tuning.rounds,
                      tasks.GetThreadCount()),
-      lane_services_{options_.model,          tasks, devices_, runner_, weight_rounds_, cache_,
-                     options_.filter_products},
+      lane_services_{options_.model,
+                     tasks,
+                     devices_,
+                     runner_,
+                     weight_rounds_,
+                     cache_,
+                     options_.filter_products,
+                     std::bind_front(&Engine::HasLateAnswerPass, this)},
       prompts_(lane_services_, options_.tuning.lanes, std::bind_front(&Engine::EndPass, this)),
       merger_(loop, peers_, runner_.GetTimings(), options_.code.GetDeviceCount(),
               [this] { RequestPass(); }),
@@ -133,7 +137,7 @@ void Engine::HandleTick() {
   load.set_is_demoted(is_demoted_);
   load.set_is_opening_disk_cache(archive_ && !archive_->IsOpen());
   peers_.HandleTick(load);
-  if (const AnswerPipeline* answers = FindAnswerPass(&AnswerPipeline::is_merged))
+  if (const AnswerPipeline* answers = FindMergedPass())
     merger_.ReportProgress(answers->pipeline.GetProgress());
   runner_.HandleTick();
   spreader_.HandleTick();
@@ -155,8 +159,9 @@ void Engine::HandleTick() {
 
   const auto& sessions = sessions_.GetAdmittedSessions();
   if (sessions.empty() || HasRunningPass() ||
-      std::ranges::any_of(sessions, [](const auto& session) {
-        return session->lookup == Session::Lookup::kActive || session->sequence->IsLoading();
+      std::ranges::any_of(sessions, [this](const auto& session) {
+        return session->lookup == Session::Lookup::kActive || session->sequence->IsLoading() ||
+               devices_.GetTick() < session->residency_timeout_tick;
       })) {
     progress_tick_ = devices_.GetTick();
   }
@@ -188,9 +193,8 @@ void Engine::StartPasses() {
     for (AnswerPipeline& answers : answers_) answers.pipeline.AbandonPass();
     return RequestPass();
   }
-  const bool has_riders = StartPromptPass(plan);
-  if (!StartAnswerPass(plan, has_riders) && FindAnswerPass(&AnswerPipeline::is_merged) == nullptr)
-    merger_.Withdraw();
+  StartPromptPass(plan);
+  if (!StartAnswerPass(plan) && FindMergedPass() == nullptr) merger_.Withdraw();
 }
 
 SessionTable::SessionList Engine::ListSessions(const std::vector<size_t>& indexes) const {
@@ -199,71 +203,67 @@ SessionTable::SessionList Engine::ListSessions(const std::vector<size_t>& indexe
   return sessions;
 }
 
-bool Engine::StartPromptPass(const PassPlan& plan) {
-  if (!prompts_.IsIdle() || FindAnswerPass(&AnswerPipeline::has_prompt_rows) != nullptr)
-    return false;
+void Engine::StartPromptPass(const PassPlan& plan) {
+  if (!prompts_.IsIdle()) return;
   std::vector<SessionChunk> chunks =
-      spreader_.PlanPass(ListSessions(plan.prompts), plan.prompt_row_count);
-  if (chunks.empty()) return false;
-  // Answers must depend neither on a peer's slice nor on the fetch rounds of a prompt.
-  if (plan.riding_row_count > 0 && chunks.front().peer_slices.empty() && CanRide(chunks.front()))
-    return true;
+      spreader_.PlanPass(ListSessions(plan.prompts), plan.prompt_limits);
+  if (chunks.empty()) return;
   integrity_.RecordStart(chunks);
   spreader_.StartPass(std::move(chunks));
-  return false;
 }
 
-bool Engine::StartAnswerPass(const PassPlan& plan, bool has_riders) {
+bool Engine::StartAnswerPass(const PassPlan& plan) {
   const auto is_idle = [](const AnswerPipeline& other) { return other.pipeline.IsIdle(); };
   const auto answers = std::ranges::find_if(answers_, is_idle);
   if (answers == answers_.end() || plan.answers.empty()) return false;
   const bool is_alone = std::ranges::all_of(answers_, is_idle);
-  const bool can_seal = !cache_.IsWriteBackFull();
-  std::vector<SessionChunk> riders;
-  if (has_riders && is_alone) {
-    riders = FillPass(ListSessions(plan.prompts), plan.riding_row_count, can_seal);
-    std::erase_if(riders, std::not_fn(CanRide));
-  }
   std::vector<SessionChunk> chunks = FillPass(
-      ListSessions(plan.answers), options_.tuning.max_pass_row_count - CountRows(riders), can_seal);
-  const size_t answer_count = chunks.size();
-  chunks.insert(chunks.end(), riders.begin(), riders.end());
+      ListSessions(plan.answers), options_.tuning.max_pass_row_count, !cache_.IsWriteBackFull());
   if (chunks.empty()) return false;
 
   const LaneTuning& lanes = options_.tuning.lanes;
+  const bool is_beside_prompts = !prompts_.IsIdle() || slice_server_.GetSession() != nullptr;
   PassOptions options{.network_wait = devices_.GetExcessRoundTrip()};
   if (lanes.merges_lanes && is_alone && options.network_wait <= lanes.max_merged_network_wait &&
       CountRows(chunks) < 2 * lanes.min_lane_row_count) {
-    options.merge = merger_.TryStartPass(CountRows(chunks));
+    options.merge = merger_.TryStartPass(CountRows(chunks), is_beside_prompts);
     if (!options.merge) return true;
   }
-  for (size_t index = 0; index < answer_count; ++index)
-    chunks[index].session->has_had_answer_pass = true;
+  for (const SessionChunk& chunk : chunks) chunk.session->has_had_answer_pass = true;
   integrity_.RecordStart(chunks);
   answers->start_time = loop_.GetTime();
   answers->is_merged = options.merge.has_value();
-  answers->has_prompt_rows = !riders.empty();
+  answers->is_beside_prompts = is_beside_prompts;
   answers->pipeline.StartPass(std::move(chunks), options);
   return answers->is_merged;
 }
 
-const Engine::AnswerPipeline* Engine::FindAnswerPass(bool AnswerPipeline::*flag) const {
-  const auto answers = std::ranges::find_if(answers_, [&](const AnswerPipeline& other) {
-    return !other.pipeline.IsIdle() && other.*flag;
+const Engine::AnswerPipeline* Engine::FindMergedPass() const {
+  const auto answers = std::ranges::find_if(answers_, [](const AnswerPipeline& other) {
+    return !other.pipeline.IsIdle() && other.is_merged;
   });
   return answers == answers_.end() ? nullptr : &*answers;
 }
 
+bool Engine::HasLateAnswerPass() const {
+  return std::ranges::any_of(answers_, [&](const AnswerPipeline& answers) {
+    return !answers.pipeline.IsIdle() &&
+           IsAnswerPassLate(loop_.GetTime() - answers.start_time, answers.pipeline.GetProgress(),
+                            devices_.GetExcessRoundTrip());
+  });
+}
+
 EngineSnapshot Engine::MakeSnapshot() const {
   EngineSnapshot snapshot{.sessions = sessions_.MakeSnapshots(),
-                          .row_time = row_time_,
                           .excess_round_trip = devices_.GetExcessRoundTrip(),
                           .is_computing_slice = slice_server_.GetSession() != nullptr,
                           .max_row_count = options_.tuning.max_pass_row_count,
                           .min_lane_row_count = options_.tuning.lanes.min_lane_row_count};
   for (const AnswerPipeline& answers : answers_) {
-    if (!answers.pipeline.IsIdle())
-      snapshot.answer_pass_progress.push_back(answers.pipeline.GetProgress());
+    if (answers.pipeline.IsIdle()) continue;
+    snapshot.answer_pass_progress.push_back(answers.pipeline.GetProgress());
+    snapshot.answer_pass_age =
+        std::max(snapshot.answer_pass_age, loop_.GetTime() - answers.start_time);
   }
   return snapshot;
 }
@@ -276,10 +276,9 @@ bool Engine::HasRunningPass() const {
 
 uint32_t Engine::GetOfferedRowCount() const {
   const bool is_available = options_.tuning.spreads_prompts && !is_demoted_ && prompts_.IsIdle() &&
-                            FindAnswerPass(&AnswerPipeline::has_prompt_rows) == nullptr &&
                             devices_.HasQuorum(devices_.GetReadySlots()) &&
                             DescribeImpairment().empty();
-  return is_available ? PlanPasses(MakeSnapshot()).offered_row_count : 0;
+  return is_available ? options_.tuning.max_pass_row_count : 0;
 }
 
 void Engine::EndAnswerPass(const AnswerPipeline& answers, std::vector<SessionChunk> chunks) {
@@ -288,8 +287,7 @@ void Engine::EndAnswerPass(const AnswerPipeline& answers, std::vector<SessionChu
   // The pass of a few new answers does not show the others' token gap.
   const bool is_typical =
       2 * chunks.size() >= std::max(1U, sessions_.GetLoad().decoding_session_count());
-  if (is_typical) row_time_ = time / CountRows(chunks);
-  if (is_typical && !answers.has_prompt_rows) {
+  if (is_typical && !answers.is_beside_prompts) {
     decode_pass_time_ += (time - decode_pass_time_) / (decode_pass_time_ == Duration() ? 1 : 4);
   }
   EndPass(std::move(chunks));

@@ -98,7 +98,7 @@ class Engine final : public Generator, private DeviceObserver {
     PassPipeline pipeline;
     TimePoint start_time;
     bool is_merged = false;
-    bool has_prompt_rows = false;
+    bool is_beside_prompts = false;
   };
 
   void OnDeviceDisconnected(uint32_t slot) override;
@@ -111,12 +111,12 @@ class Engine final : public Generator, private DeviceObserver {
   void RequestPass();
   void StartPasses();
   SessionTable::SessionList ListSessions(const std::vector<size_t>& indexes) const;
-  // Returns whether the prompts are left to ride in the next answer pass.
-  bool StartPromptPass(const PassPlan& plan);
+  void StartPromptPass(const PassPlan& plan);
   // Returns false if it neither starts a merged pass nor waits for one.
-  bool StartAnswerPass(const PassPlan& plan, bool has_riders);
+  bool StartAnswerPass(const PassPlan& plan);
   // Returns null if none is running.
-  const AnswerPipeline* FindAnswerPass(bool AnswerPipeline::*flag) const;
+  const AnswerPipeline* FindMergedPass() const;
+  bool HasLateAnswerPass() const;
   EngineSnapshot MakeSnapshot() const;
   bool HasRunningPass() const;
   uint32_t GetOfferedRowCount() const;
@@ -159,7 +159,6 @@ class Engine final : public Generator, private DeviceObserver {
   StallProbe probe_{options_.codec, sessions_};
   GeneratorCounters counters_;
   Duration decode_pass_time_{};
-  Duration row_time_{};
   uint64_t progress_tick_ = 0;  // When a pass was last running, or no session was admitted.
   bool is_pass_requested_ = false;
   bool is_demoted_ = false;

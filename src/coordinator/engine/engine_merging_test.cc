@@ -156,18 +156,63 @@ TEST_F(EngineMergingTest, SlowOwnerIsLeftBehind) {
   ExpectReferenceAnswers();
 }
 
-TEST_F(EngineMergingTest, PromptRidesInTheLanesOfTheAnswers) {
+TEST_F(EngineMergingTest, AnswersShareOneLaneBesideAPromptAndTakeItsLastRow) {
   StartRecordedStation();
-  StartAnswers(12);
-  WaitForTokens("0.0", 3);
+  StartAnswers(24);
+  WaitForTokens("0.0", 9);
+  StartJob(0, "prompt", MakePrompt(99, 600), 2);
+  WaitForTokens("0.0", 11);
   requests_.clear();
-  StartJob(0, "prompt", MakePrompt(99, 200), 2);
+  WaitUntil([&] { return engines_[0]->engine.GetPromptPipeline().IsIdle(); });
+  const auto count_requests = [&](const auto& is_counted) {
+    return std::ranges::count_if(requests_, is_counted, &Request::message);
+  };
+  EXPECT_GT(count_requests([](const auto& request) { return request.merged_lane() == 1; }), 0);
+  EXPECT_EQ(count_requests([](const auto& request) { return request.merged_lane() == 2; }), 0);
   ExpectReferenceAnswers();
-  EXPECT_TRUE(std::ranges::none_of(
-      requests_, [](const Request& request) { return request.message.is_bulk(); }));
-  EXPECT_TRUE(std::ranges::any_of(requests_, [](const Request& request) {
-    return request.message.has_prefill_rows() && request.message.has_decode_rows();
-  }));
+  const uint32_t head_index = model_.GetConfig().GetMatrixCount() - 1;
+  EXPECT_EQ(count_requests([&](const auto& request) {
+              return request.weights().matrix_index() == head_index && request.merged_lane() == 0;
+            }),
+            0);
+}
+
+TEST_F(EngineMergingTest, PromptRunsOneLaneAtATimeWhileAnAnswerPassIsLate) {
+  resident_block_count_ = 0;
+  StartRecordedStation();
+  // Returns the largest number of lanes that send a gate-and-up request within one round trip.
+  const auto count_concurrent_lanes = [&](const std::string& id) {
+    requests_.clear();
+    StartJob(0, id, MakePrompt(jobs_.size(), 64), 1);
+    WaitForTokens(id, 1);
+    std::erase_if(requests_, [](const Request& request) {
+      return !request.message.is_bulk() || request.message.weights().matrix_index() % 4 != 2;
+    });
+    size_t max_count = 0;
+    for (const Request& first : requests_) {
+      std::set<uint32_t> lanes;
+      for (const Request& other : requests_) {
+        if (other.time >= first.time && other.time < first.time + 600us)
+          lanes.insert(other.message.lane());
+      }
+      max_count = std::max(max_count, lanes.size());
+    }
+    return max_count;
+  };
+  EXPECT_GT(count_concurrent_lanes("alone"), 1);
+
+  StartJob(0, "answer", MakePrompt(99, 130), 8);
+  WaitForTokens("answer", 5);
+  auto& should_drop = engines_[0]->filter.should_drop;
+  should_drop = [record = should_drop](uint32_t slot, const Frame& frame) {
+    proto::CoordinatorMessage message;
+    return record(slot, frame) ||
+           (message.ParseFromString(frame.header) && message.round().has_cache());
+  };
+  scheduler_.RunFor(1600ms);
+  EXPECT_EQ(count_concurrent_lanes("beside"), 1);
+  should_drop = nullptr;
+  ExpectReferenceAnswers();
 }
 
 TEST_F(EngineMergingTest, DownRoundStartsWhileGateAndUpAreStreaming) {

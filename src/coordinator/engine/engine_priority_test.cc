@@ -80,9 +80,9 @@ TEST(UserSharesTest, LimitNeedsALightUserAndPutsItsPromptFirst) {
   const std::vector<SessionShare> sessions = {{1}, {1}, {2}};
   std::vector<uint32_t> scopes(kMaxUnlimitedSessionCount + 1, 1);
   const auto limit_plan = [&](std::vector<size_t> prompts) {
-    PassPlan plan{.prompts = std::move(prompts), .prompt_row_count = 100};
+    PassPlan plan{.prompts = std::move(prompts), .prompt_limits = {.row_count = 100}};
     LimitUserShares(sessions, scopes, plan);
-    return std::pair(plan.prompts, plan.prompt_row_count);
+    return std::pair(plan.prompts, plan.prompt_limits.row_count);
   };
   using Expected = std::pair<std::vector<size_t>, uint32_t>;
   EXPECT_EQ(limit_plan({0, 1}), Expected({0, 1}, 100));

@@ -258,15 +258,21 @@ TEST_F(EngineRoundsTest, AnswerWhoseCacheRoundsStallBlocksNoPrompt) {
   ExpectReferenceAnswers();
 }
 
-TEST_F(EngineRoundsTest, AnswerGetsATokenInEveryPassOfABurstsPrompts) {
+TEST_F(EngineRoundsTest, AnswerDoesNotWaitForThePassesOfAPrompt) {
   tuning_.spreads_prompts = false;
   tuning_.max_pass_row_count = 64;
   StartStation();
   network_.SetOptions({.delay = {milliseconds(15), milliseconds(15)}});
   StartJob(0, "answer", MakePrompt(1, 1), 40);
+  WaitForTokens("answer", 2);
+  const auto measure_gap = [&] {
+    const TimePoint start_time = scheduler_.GetTime();
+    WaitForTokens("answer", answers_["answer"].size() + 1);
+    return scheduler_.GetTime() - start_time;
+  };
+  const Duration usual_gap = measure_gap();
   StartJob(0, "prompt", MakePrompt(2, 600), 1);
-  WaitForTokens("prompt", 1);
-  EXPECT_GE(answers_["answer"].size(), 600 / 64);
+  while (answers_["prompt"].empty()) ASSERT_LT(measure_gap(), usual_gap * 11 / 10);
   ExpectReferenceAnswers();
 }
 

@@ -60,6 +60,30 @@ TEST_F(EngineSpreadingTest, OwnersThatAskEachOtherAtOnceAllFinish) {
   ExpectReferenceAnswers();
 }
 
+TEST_F(EngineSpreadingTest, PeersWithManyAnswersComputeSlices) {
+  StartStation();
+  for (uint32_t i = 0; i < 24; ++i) StartJob(i % 3, fmt::format("job{}", i), MakePrompt(i, 1), 30);
+  WaitForTokens("job0", 2);
+  MeasurePrompt(400);
+  EXPECT_LT(answers_["job1"].size(), 30);
+  ExpectReferenceAnswers();
+  EXPECT_GT(GetSliceTokenCount(1), 80);
+  EXPECT_GT(GetSliceTokenCount(2), 80);
+}
+
+TEST_F(EngineSpreadingTest, FollowUpOnAnotherOwnerFetchesItsContextOnce) {
+  tuning_.spreads_prompts = false;
+  StartStation();
+  std::vector<TokenId> prompt = MakePrompt(1, 400);
+  StartJob(0, "first", {prompt.begin(), prompt.begin() + 200}, 1);
+  ExpectReferenceAnswers();
+  StartJob(1, "follow-up", prompt, 1);
+  ExpectReferenceAnswers();
+  EXPECT_EQ(cached_counts_["follow-up"], 200);
+  // One fetch round for each layer has all three blocks.
+  EXPECT_EQ(SumCounter(&GeneratorCounters::cache_rounds), model_.GetConfig().layer_count);
+}
+
 TEST_F(EngineSpreadingTest, KilledPeerCostsOnePass) {
   StartStation();
   StartSpreadPrompt();

@@ -37,8 +37,9 @@ void Lane::AddGroup(RowGroup& group, const LaneChunk& chunk, const uint32_t* rea
   group.Start(chunk, ready_layer_count, request);
 }
 
-void Lane::StartReadyWork() {
-  if (IsInputPending() || TryStartRound()) HasInputBlocks() ? SubmitBlocks() : SubmitRows();
+void Lane::StartReadyWork(bool may_start_round) {
+  if (IsInputPending() || (may_start_round && TryStartRound()))
+    HasInputBlocks() ? SubmitBlocks() : SubmitRows();
   for (RowGroup* group : groups_) group->TryStartAttention();
 }
 

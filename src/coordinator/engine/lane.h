@@ -28,7 +28,7 @@ class Lane {
   // Starts `group`, which must outlive the pass. Add all groups before the loop's task ends.
   void AddGroup(RowGroup& group, const LaneChunk& chunk, const uint32_t* ready_layer_count);
   // Starts the rounds and the attention that the groups are ready for. Runs no callback.
-  void StartReadyWork();
+  void StartReadyWork(bool may_start_round = true);
   // Ends its rounds and tasks without a callback.
   void Cancel();
 

@@ -41,7 +41,7 @@ LaneMerger::LaneMerger(EventLoop& loop, CoordinatorLinks& peers, const DeviceTim
   links_.AddObserver(*this);
 }
 
-std::optional<MergePlan> LaneMerger::TryStartPass(uint32_t row_count) {
+std::optional<MergePlan> LaneMerger::TryStartPass(uint32_t row_count, bool is_beside_prompts) {
   const TimePoint now = loop_.GetTime();
   const bool was_waiting = std::exchange(state_, State::kWaiting) == State::kWaiting;
   if (!was_waiting) {
@@ -49,6 +49,7 @@ std::optional<MergePlan> LaneMerger::TryStartPass(uint32_t row_count) {
     wait_deadline_ = now + budget_.GetBalance(now, ScaleDuration(pass_time_, kMaxWaitPassFraction));
     // All members must plan from the same figures, so these do not change during the wait.
     notice_.set_row_count(row_count);
+    notice_.set_is_beside_prompts(is_beside_prompts);
     notice_.clear_device_costs();
     for (uint32_t slot = 0; slot < device_count_; ++slot)
       notice_.add_device_costs(static_cast<float>(timings_.GetRelativeCost(slot)));
@@ -141,6 +142,7 @@ MergePlan LaneMerger::MakePlan() const {
     ++plan.owner_count;
     plan.parity_cost = std::max<double>(plan.parity_cost, notice.parity_cost());
     plan.row_count += notice.row_count();
+    plan.is_beside_prompts |= notice.is_beside_prompts();
     for (uint32_t slot = 0; slot < device_count_; ++slot)
       plan.device_costs[slot] += notice.device_costs(static_cast<int>(slot));
   }

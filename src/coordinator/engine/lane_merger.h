@@ -23,7 +23,7 @@ class LaneMerger final : private CoordinatorObserver {
              uint32_t device_count, std::function<void()> on_wake);
 
   // Returns the plan of a pass that must start now, or nullopt while a peer is worth waiting for.
-  std::optional<MergePlan> TryStartPass(uint32_t row_count);
+  std::optional<MergePlan> TryStartPass(uint32_t row_count, bool is_beside_prompts);
   // Call regularly during that pass, with the fraction of the model that it has reached.
   void ReportProgress(double progress);
   // Call if that pass has completed.

@@ -17,11 +17,11 @@ bool CanSplitChunk(const Session& session) { return !session.sequence->FindCommo
 }  // namespace
 
 std::vector<SessionChunk> FillPass(const std::vector<std::shared_ptr<Session>>& sessions,
-                                   uint32_t row_count, bool can_seal) {
+                                   uint32_t row_count, bool can_seal, bool leaves_last_rows) {
   std::vector<SessionChunk> chunks;
   for (const std::shared_ptr<Session>& session : sessions) {
     const CachedSequence& sequence = *session->sequence;
-    uint32_t count = std::min(sequence.GetPendingCount(), row_count);
+    uint32_t count = std::min(session->CountDueRows(leaves_last_rows), row_count);
     if (!can_seal) count = std::min(count, model::kBlockPositions - 1 - sequence.GetOpenCount());
     if (count > 0) chunks.push_back({session, count});
     row_count -= count;
@@ -43,6 +43,7 @@ void PassPipeline::StartPass(std::vector<SessionChunk> chunks, const PassOptions
     chunk.session->is_in_pass = true;
     chunk.session->sequence->PrepareChunk(chunk.row_count);
   }
+  is_bulk_ = options.is_bulk;
   active_lane_count_ = 0;
   active_group_count_ = 0;
   const uint32_t lane_count = ChooseLaneCount(options);
@@ -120,6 +121,8 @@ std::vector<ByteView> PassPipeline::ListMemory() const {
 
 uint32_t PassPipeline::ChooseLaneCount(const PassOptions& options) const {
   if (const std::optional<MergePlan>& merge = options.merge) {
+    // The prompts' rounds fill the waits of one lane, and a second would read the shards again.
+    if (merge->is_beside_prompts) return 1;
     return std::clamp(merge->row_count / merge->owner_count / tuning_.min_merged_lane_row_count, 1U,
                       std::min(tuning_.max_lane_count, protocol::kMergedLaneCount));
   }
@@ -160,9 +163,10 @@ void PassPipeline::StartReadyWork() {
   for (size_t index = 0; index < active_group_count_; ++index) {
     if (groups_[index].GetState() == RowGroup::State::kDamaged) return FailPass();
   }
+  const bool is_throttled = is_bulk_ && active_lane_count_ > 1 && services_.is_answer_pass_late();
   bool is_done = true;
   for (size_t index = 0; index < active_lane_count_; ++index) {
-    lanes_[index].StartReadyWork();
+    lanes_[index].StartReadyWork(/*may_start_round=*/!is_throttled || HasTurn(index));
     is_done = is_done && lanes_[index].IsDone();
   }
   UpdatePartialRowCounts();
@@ -178,6 +182,22 @@ void PassPipeline::StartReadyWork() {
         std::move(*token);
   }
   on_end_(AbandonPass());
+}
+
+// The lanes take turns by layer, and then in their order, in which they must also attend.
+bool PassPipeline::HasTurn(size_t lane_index) const {
+  constexpr uint32_t kStep = model::ModelConfig::kMatricesPerLayer;
+  const uint32_t started_count = lanes_[lane_index].GetStartedRoundCount();
+  // In the last layer, most lanes end after one round.
+  if (started_count % kStep != 0 ||
+      started_count / kStep + 1 >= services_.model.GetConfig().layer_count) {
+    return true;
+  }
+  for (size_t index = 0; index < active_lane_count_; ++index) {
+    if (lanes_[index].GetStartedRoundCount() < started_count + (index < lane_index ? kStep : 0))
+      return false;
+  }
+  return true;
 }
 
 void PassPipeline::UpdatePartialRowCounts() {

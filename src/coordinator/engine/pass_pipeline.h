@@ -25,7 +25,8 @@ struct LaneTuning {
 };
 
 struct PassOptions {
-  // The pass yields to the others on the owner, the devices and the link.
+  // The pass yields to the others on the owner, the devices and the link. While an answer pass is
+  // late, it runs one lane at a time.
   bool is_bulk = false;
   bool is_background = false;  // The devices serve it only when no other round waits.
   Duration network_wait{};     // Of each round. Further lanes fill it.
@@ -33,9 +34,10 @@ struct PassOptions {
 };
 
 // Gives the pending rows of `sessions`, in that order, to a pass of at most `row_count` rows.
-// Unless `can_seal`, no chunk completes a block.
+// Unless `can_seal`, no chunk completes a block. See PromptLimits for `leaves_last_rows`.
 std::vector<SessionChunk> FillPass(const std::vector<std::shared_ptr<Session>>& sessions,
-                                   uint32_t row_count, bool can_seal);
+                                   uint32_t row_count, bool can_seal,
+                                   bool leaves_last_rows = false);
 
 // Runs one pass at a time. Its rows are divided among lanes, so that one lane's transfers fill the
 // others' waits. A prompt can span several lanes.
@@ -70,6 +72,8 @@ class PassPipeline {
   std::vector<std::vector<LaneChunk>> DivideRows(size_t lane_count) const;
   void AddGroups(Lane& lane, const LaneChunk& chunk);
   SessionChunk& FindChunk(const Session& session);
+  // Returns whether the lane may start its next round while only one lane at a time may run.
+  bool HasTurn(size_t lane_index) const;
   void UpdatePartialRowCounts();
   void ReportSliceProgress();
   void FailPass();
@@ -78,6 +82,7 @@ class PassPipeline {
   LaneTuning tuning_;
   EndHandler on_end_;
   std::vector<SessionChunk> chunks_;
+  bool is_bulk_ = false;
   std::deque<RowGroup> groups_;
   size_t active_group_count_ = 0;
   std::deque<Lane> lanes_;  // Destroyed first, which ends the tasks that use the groups.

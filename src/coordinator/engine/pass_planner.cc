@@ -2,23 +2,24 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 
-#include "base/bytes.h"
 #include "coordinator/engine/recomputation_order.h"
 
 namespace codedlm::coordinator {
 namespace {
 
-// journal/merged-lanes.md has the measurements behind these values.
+// journal/prompts-beside-answers.md has the measurements behind these values.
 
-// The token gap up to which prompt rows lengthen an answer pass. A long prompt gets half of it,
-// because it slows the answers for minutes.
-constexpr Duration kRidingPassTime = std::chrono::milliseconds(1600);
+// The duration of an answer pass up to which prompts may slow it.
+constexpr Duration kTargetPassTime = std::chrono::milliseconds(1400);
+// On a slow network, a pass without prompts beside it already takes a third of this many round
+// trips.
+constexpr int kTargetRoundTripCount = 500;
+// A pass may trail its target by this fraction of the model, which one late round can cost.
+constexpr double kToleratedLag = 0.05;
+// A longer prompt would slow the answers for minutes, so it gets one lane beside them.
 constexpr uint32_t kMaxShortPromptRowCount = 2048;
-// On a slow network, a pass without prompt rows already takes a third of this many round trips.
-constexpr int kRidingRoundTripCount = 500;
-// An owner with this many answers has no time for other owners' prompts.
-constexpr uint32_t kBusyAnswerCount = 5;
 
 bool IsAnswer(const SessionSnapshot& session) {
   return session.answer_token_count > 0 && session.pending_row_count <= kMaxAnswerRowCount;
@@ -37,48 +38,53 @@ std::pair<int, uint64_t> GetPromptOrder(const SessionSnapshot& session) {
           session.pending_row_count};
 }
 
-uint32_t CountRidingRows(const EngineSnapshot& snapshot, const SessionSnapshot& prompt,
-                         uint32_t answer_count) {
-  const bool is_short =
-      prompt.answer_token_count > 0 || prompt.pending_row_count <= kMaxShortPromptRowCount;
-  const Duration pass_time =
-      kRidingPassTime / (is_short ? 1 : 2) + kRidingRoundTripCount * snapshot.excess_round_trip;
-  const int64_t row_count =
-      snapshot.row_time > Duration::zero() ? pass_time / snapshot.row_time : 0;
-  const uint32_t min_count =
-      std::min(DivideRoundingUp(snapshot.min_lane_row_count, 2U), snapshot.max_row_count / 2);
-  return std::max<int64_t>(min_count,
-                           std::min<int64_t>(row_count, snapshot.max_row_count) - answer_count);
+PromptLimits ChoosePromptLimits(const EngineSnapshot& snapshot, const SessionSnapshot& first_prompt,
+                                bool has_answers) {
+  const bool is_long = first_prompt.answer_token_count == 0 &&
+                       first_prompt.pending_row_count > kMaxShortPromptRowCount;
+  const uint32_t busy_row_count =
+      is_long ? std::min(snapshot.max_row_count, 2 * snapshot.min_lane_row_count - 1)
+              : snapshot.max_row_count;
+  const uint32_t row_count = has_answers ? busy_row_count : snapshot.max_row_count;
+  // Another owner waits for the slice. A small pass delays it little, and prevents the next one.
+  return {.row_count = snapshot.is_computing_slice
+                           ? std::min(row_count, snapshot.min_lane_row_count)
+                           : row_count,
+          .busy_peer_row_count = busy_row_count};
 }
 
 }  // namespace
 
 PassPlan PlanPasses(const EngineSnapshot& snapshot) {
   const std::vector<SessionSnapshot>& sessions = snapshot.sessions;
+  // An answer that is not runnable may be waiting for a prompt's block, or for its own cache.
+  const bool has_answers = !snapshot.answer_pass_progress.empty() ||
+                           std::ranges::any_of(sessions, [](const SessionSnapshot& session) {
+                             return session.is_runnable && IsAnswer(session);
+                           });
+  // A pass can be stuck in the cache rounds of one answer, which a prompt must not wait for.
+  const bool leaves_last_rows =
+      has_answers && std::ranges::none_of(snapshot.answer_pass_progress, [&](double progress) {
+        return IsAnswerPassLate(snapshot.answer_pass_age / 2, progress, snapshot.excess_round_trip);
+      });
   PassPlan plan;
+  std::vector<size_t> last_rows;
   for (size_t index = 0; index < sessions.size(); ++index) {
-    if (sessions[index].is_runnable)
-      (IsAnswer(sessions[index]) ? plan.answers : plan.prompts).push_back(index);
+    const SessionSnapshot& session = sessions[index];
+    if (!session.is_runnable) continue;
+    if (IsAnswer(session)) {
+      plan.answers.push_back(index);
+    } else {
+      (leaves_last_rows && session.pending_row_count == 1 ? last_rows : plan.prompts)
+          .push_back(index);
+    }
   }
   std::ranges::stable_sort(plan.prompts, {},
                            [&](size_t index) { return GetPromptOrder(sessions[index]); });
-  // The progress clock of a decoding session runs while it waits, so those sessions take turns.
-  std::ranges::stable_sort(plan.answers, {},
-                           [&](size_t index) { return sessions[index].last_token_time; });
 
-  // Beside answers, a pass of prompts gets what fits one lane.
-  const uint32_t answer_count = std::ranges::count_if(sessions, IsAnswer);
-  const uint32_t row_count =
-      answer_count == 0 ? snapshot.max_row_count
-                        : std::min(snapshot.max_row_count, 2 * snapshot.min_lane_row_count - 1);
-  // Another owner waits for the slice. A small pass delays it little, and prevents the next one.
-  plan.prompt_row_count =
-      snapshot.is_computing_slice ? std::min(row_count, snapshot.min_lane_row_count) : row_count;
-  if (answer_count < kBusyAnswerCount) plan.offered_row_count = row_count;
-  // An answer that is not runnable may be waiting for a prompt's block, or for its own cache.
-  const bool has_answer_pass = !plan.answers.empty() || !snapshot.answer_pass_progress.empty();
-  if (!plan.prompts.empty() && has_answer_pass)
-    plan.riding_row_count = CountRidingRows(snapshot, sessions[plan.prompts.front()], answer_count);
+  if (!plan.prompts.empty())
+    plan.prompt_limits = ChoosePromptLimits(snapshot, sessions[plan.prompts.front()], has_answers);
+  plan.prompt_limits.leaves_last_rows = leaves_last_rows;
 
   const auto count_answers = [&](const auto& is_counted) {
     return std::ranges::count_if(plan.answers,
@@ -95,7 +101,16 @@ PassPlan PlanPasses(const EngineSnapshot& snapshot) {
                           [](double progress) { return progress >= 0.5; })) {
     plan.answers.clear();
   }
+  if (!plan.answers.empty()) std::ranges::copy(last_rows, std::back_inserter(plan.answers));
+  // The progress clock of a decoding session runs while it waits, so those sessions take turns.
+  std::ranges::stable_sort(plan.answers, {},
+                           [&](size_t index) { return sessions[index].last_token_time; });
   return plan;
+}
+
+bool IsAnswerPassLate(Duration elapsed_time, double progress, Duration excess_round_trip) {
+  return elapsed_time >
+         (kTargetPassTime + kTargetRoundTripCount * excess_round_trip) * (progress + kToleratedLag);
 }
 
 }  // namespace codedlm::coordinator

@@ -28,12 +28,21 @@ struct EngineSnapshot {
   std::vector<SessionSnapshot> sessions;
   // The fraction of the model that each running answer pass has completed.
   std::vector<double> answer_pass_progress;
-  // The last answer pass's duration divided by its rows, or zero.
-  Duration row_time{};
+  Duration answer_pass_age{};  // Of the oldest one.
   Duration excess_round_trip{};
   bool is_computing_slice = false;  // For another owner.
   uint32_t max_row_count = 0;       // Of any pass.
   uint32_t min_lane_row_count = 0;
+};
+
+// What limits a pass of prompts.
+struct PromptLimits {
+  uint32_t row_count = 0;  // Of this coordinator.
+  // Of a peer that has answers. A peer without them may get all the rows that it offers.
+  uint32_t busy_peer_row_count = 0;
+  // The last row of each prompt is left to an answer pass, so that its answer needs no pass of its
+  // own to join the others.
+  bool leaves_last_rows = false;
 };
 
 // What to start, if a pipeline is free for it. Sessions are indexes into the snapshot.
@@ -43,14 +52,13 @@ struct PassPlan {
   bool restarts_answer_passes = false;
   // In the order in which they fill their rows.
   std::vector<size_t> prompts;
-  // Their rows in the next answer pass. With 0, or if peers can help, they get a pass of their own.
-  uint32_t riding_row_count = 0;
-  uint32_t prompt_row_count = 0;  // Of that pass.
-  // The rows that this coordinator can spare for another owner's prompt, if it computes none
-  // itself.
-  uint32_t offered_row_count = 0;
+  PromptLimits prompt_limits;
 };
 
 PassPlan PlanPasses(const EngineSnapshot& snapshot);
+
+// Returns whether an answer pass that has completed the fraction `progress` of the model in
+// `elapsed_time` is too slow for the prompts to use more than one lane at a time.
+bool IsAnswerPassLate(Duration elapsed_time, double progress, Duration excess_round_trip);
 
 }  // namespace codedlm::coordinator

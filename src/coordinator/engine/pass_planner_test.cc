@@ -27,7 +27,7 @@ class PassPlannerTest : public ::testing::Test {
 
   PassPlan GetPlan() const { return PlanPasses(snapshot_); }
 
-  EngineSnapshot snapshot_{.row_time = 40ms, .max_row_count = 64, .min_lane_row_count = 16};
+  EngineSnapshot snapshot_{.max_row_count = 64, .min_lane_row_count = 16};
 };
 
 TEST_F(PassPlannerTest, OrdersPromptsByRankAfterSessionsThatLostTheirCache) {
@@ -36,7 +36,7 @@ TEST_F(PassPlannerTest, OrdersPromptsByRankAfterSessionsThatLostTheirCache) {
   AddAnswer().pending_row_count = 900;
   AddPrompt(50).is_runnable = false;
   EXPECT_THAT(GetPlan().prompts, ElementsAre(2, 1, 0));
-  EXPECT_EQ(GetPlan().prompt_row_count, 64);
+  EXPECT_EQ(GetPlan().prompt_limits.row_count, 64);
 }
 
 TEST_F(PassPlannerTest, ShortPromptOvertakesALongRecomputationButNoTakeover) {
@@ -46,48 +46,61 @@ TEST_F(PassPlannerTest, ShortPromptOvertakesALongRecomputationButNoTakeover) {
   EXPECT_THAT(GetPlan().prompts, ElementsAre(2, 1, 0));
 }
 
-TEST_F(PassPlannerTest, PromptRowsFillAnAnswerPassUpToItsTargetTime) {
-  AddPrompt(300);
-  EXPECT_EQ(GetPlan().riding_row_count, 0);
-  for (int count = 0; count < 8; ++count) AddAnswer();
-  EXPECT_EQ(GetPlan().answers.size(), 8);
-  EXPECT_EQ(GetPlan().riding_row_count, 1600 / 40 - 8);
-  snapshot_.excess_round_trip = 800us;
-  EXPECT_EQ(GetPlan().riding_row_count, 2000 / 40 - 8);
-  snapshot_.row_time = 1ms;
-  EXPECT_EQ(GetPlan().riding_row_count, 64 - 8);
-}
-
-TEST_F(PassPlannerTest, LongPromptSlowsTheAnswersLessUnlessItsClientHasTokens) {
-  AddAnswer();
-  SessionSnapshot& prompt = AddPrompt(4000);
-  EXPECT_EQ(GetPlan().riding_row_count, 800 / 40 - 1);
-  prompt.answer_token_count = 1;
-  EXPECT_EQ(GetPlan().riding_row_count, 1600 / 40 - 1);
-}
-
-TEST_F(PassPlannerTest, PromptGetsSomeRowsBesideAnyNumberOfAnswers) {
-  AddPrompt(300);
+TEST_F(PassPlannerTest, PromptGetsAWholePassBesideAnyNumberOfAnswers) {
+  AddPrompt(2048);
   for (int count = 0; count < 100; ++count) AddAnswer();
-  EXPECT_EQ(GetPlan().riding_row_count, 8);
-  snapshot_.row_time = {};
-  EXPECT_EQ(GetPlan().riding_row_count, 8);
-  snapshot_.max_row_count = 4;
-  EXPECT_EQ(GetPlan().riding_row_count, 2);
+  EXPECT_EQ(GetPlan().prompt_limits.row_count, 64);
+  EXPECT_EQ(GetPlan().prompt_limits.busy_peer_row_count, 64);
+  snapshot_.is_computing_slice = true;
+  EXPECT_EQ(GetPlan().prompt_limits.row_count, 16);
 }
 
-TEST_F(PassPlannerTest, PromptRidesOnlyIfAnAnswerPassRunsOrCanStart) {
-  AddPrompt(300);
-  AddAnswer().is_runnable = false;
-  EXPECT_EQ(GetPlan().riding_row_count, 0);
-  snapshot_.answer_pass_progress = {0.1};
-  EXPECT_GT(GetPlan().riding_row_count, 0);
-}
-
-TEST_F(PassPlannerTest, SeparatePromptPassBesideAnswersFitsOneLane) {
+TEST_F(PassPlannerTest, LongPromptGetsOneLaneBesideAnswersUnlessItsClientHasTokens) {
+  AddPrompt(2049);
+  EXPECT_EQ(GetPlan().prompt_limits.row_count, 64);
+  EXPECT_EQ(GetPlan().prompt_limits.busy_peer_row_count, 31);
   AddAnswer();
+  EXPECT_EQ(GetPlan().prompt_limits.row_count, 31);
+  snapshot_.sessions.front().answer_token_count = 1;
+  EXPECT_EQ(GetPlan().prompt_limits.row_count, 64);
+  EXPECT_EQ(GetPlan().prompt_limits.busy_peer_row_count, 64);
+}
+
+TEST_F(PassPlannerTest, LastRowOfAPromptWaitsForTheNextAnswerPass) {
   AddPrompt(300);
-  EXPECT_EQ(GetPlan().prompt_row_count, 31);
+  AddPrompt(1);
+  AddAnswer();
+  EXPECT_THAT(GetPlan().prompts, ElementsAre(0));
+  EXPECT_TRUE(GetPlan().prompt_limits.leaves_last_rows);
+  EXPECT_THAT(GetPlan().answers, ElementsAre(1, 2));
+  snapshot_.sessions.back().is_runnable = false;
+  snapshot_.answer_pass_progress = {0.1};
+  EXPECT_THAT(GetPlan().prompts, ElementsAre(0));
+  EXPECT_THAT(GetPlan().answers, IsEmpty());
+}
+
+TEST_F(PassPlannerTest, LastRowDoesNotWaitForAStuckAnswerPass) {
+  AddPrompt(1);
+  AddAnswer().is_runnable = false;
+  snapshot_.answer_pass_progress = {0.1};
+  snapshot_.answer_pass_age = 3s;
+  EXPECT_THAT(GetPlan().prompts, ElementsAre(0));
+  EXPECT_FALSE(GetPlan().prompt_limits.leaves_last_rows);
+}
+
+TEST_F(PassPlannerTest, PromptsKeepTheirLastRowsIfNoAnswerPassRunsOrCanStart) {
+  AddPrompt(300);
+  AddPrompt(1);
+  AddAnswer().is_runnable = false;
+  EXPECT_THAT(GetPlan().prompts, ElementsAre(1, 0));
+  EXPECT_FALSE(GetPlan().prompt_limits.leaves_last_rows);
+}
+
+TEST(AnswerPassLatenessTest, FollowsTheProgressAndTheRoundTrip) {
+  EXPECT_FALSE(IsAnswerPassLate(50ms, 0, 0ms));
+  EXPECT_FALSE(IsAnswerPassLate(700ms, 0.5, 0ms));
+  EXPECT_TRUE(IsAnswerPassLate(900ms, 0.5, 0ms));
+  EXPECT_FALSE(IsAnswerPassLate(900ms, 0.5, 1ms));
 }
 
 TEST_F(PassPlannerTest, AnswerThatWasTakenOverRunsAtOnce) {
@@ -121,13 +134,6 @@ TEST_F(PassPlannerTest, AnswersWaitOnlyForAPassInItsSecondHalf) {
   EXPECT_THAT(GetPlan().answers, ElementsAre(0));
   snapshot_.answer_pass_progress = {0.6};
   EXPECT_THAT(GetPlan().answers, IsEmpty());
-}
-
-TEST_F(PassPlannerTest, OwnerOfManyAnswersOffersNoRows) {
-  AddAnswer();
-  EXPECT_GT(GetPlan().offered_row_count, 0);
-  for (int count = 0; count < 7; ++count) AddAnswer();
-  EXPECT_EQ(GetPlan().offered_row_count, 0);
 }
 
 }  // namespace

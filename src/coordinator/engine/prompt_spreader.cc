@@ -70,17 +70,19 @@ PromptSpreader::PromptSpreader(const EventLoop& loop, BlockCache& cache, Coordin
 }
 
 std::vector<SessionChunk> PromptSpreader::PlanPass(
-    const std::vector<std::shared_ptr<Session>>& sessions, uint32_t own_row_count) const {
+    const std::vector<std::shared_ptr<Session>>& sessions, const PromptLimits& limits) const {
   const bool can_seal = !cache_.IsWriteBackFull();
-  if (sessions.empty() || !can_seal) return FillPass(sessions, own_row_count, can_seal);
+  const auto fill_pass = [&](uint32_t row_count) {
+    return FillPass(sessions, row_count, can_seal, limits.leaves_last_rows);
+  };
+  if (sessions.empty() || !can_seal) return fill_pass(limits.row_count);
   uint32_t total_row_count = 0;
-  for (const auto& session : sessions) total_row_count += session->sequence->GetPendingCount();
-  const std::vector<RemoteSlice> slices =
-      PlanSlices(*sessions.front(), total_row_count, own_row_count);
-  if (slices.size() < 2) return FillPass(sessions, own_row_count, can_seal);
+  for (const SessionChunk& chunk : fill_pass(UINT32_MAX)) total_row_count += chunk.row_count;
+  const std::vector<RemoteSlice> slices = PlanSlices(*sessions.front(), total_row_count, limits);
+  if (slices.size() < 2) return fill_pass(limits.row_count);
   uint32_t row_count = 0;
   for (const RemoteSlice& slice : slices) row_count += slice.row_count;
-  std::vector<SessionChunk> chunks = FillPass(sessions, row_count, can_seal);
+  std::vector<SessionChunk> chunks = fill_pass(row_count);
   chunks.front().peer_slices.assign(slices.begin() + 1, slices.end());
   return chunks;
 }
@@ -95,26 +97,28 @@ bool PromptSpreader::IsCoordinatorAvailable(uint32_t peer, const Session& sessio
 // Returns the owner's rows, which can be of any session, and then the peers' slices of `session`.
 std::vector<RemoteSlice> PromptSpreader::PlanSlices(const Session& session,
                                                     uint32_t total_row_count,
-                                                    uint32_t max_own_row_count) const {
+                                                    const PromptLimits& limits) const {
   const CachedSequence& sequence = *session.sequence;
   if (sequence.FindCommonSlots()) return {};
   std::vector<RemoteSlice> slices = {{peers_.GetOwnId()}};
-  std::vector<SliceCapacity> capacities = {{max_own_row_count}};
+  std::vector<SliceCapacity> capacities = {{limits.row_count}};
   for (uint32_t peer = 0; peer < records_.size() && slices.size() <= kMaxRemoteSliceCount; ++peer) {
     if (IsCoordinatorAvailable(peer, session) && IsContextWorthSending(session, peer) &&
         CountMissingRemoteBlocks(session, peer) * cache_.GetSealedLayout(1).GetBlockValueSize() <=
             kMaxMissingContextBytes &&
         RequireContextSketches(cache_, session, peer)) {
       slices.push_back({peer});
-      capacities.push_back(
-          {peers_.GetCoordinatorLoad(peer).offered_row_count(), records_[peer].speed});
+      const proto::CoordinatorLoad& load = peers_.GetCoordinatorLoad(peer);
+      const uint32_t limit =
+          load.decoding_session_count() > 0 ? limits.busy_peer_row_count : UINT32_MAX;
+      capacities.push_back({std::min(load.offered_row_count(), limit), records_[peer].speed});
     }
   }
   const std::vector<uint32_t> row_counts =
       DivideAmongCoordinators(capacities, total_row_count, min_slice_row_count_);
   slices.front().row_count = std::max(row_counts.front(), 1U);
-  // The owner computes the session's last row, which gives the token.
-  uint32_t free_count = sequence.GetPendingCount() - 1;
+  // The owner computes the chunk's last row, which can give the token.
+  uint32_t free_count = session.CountDueRows(limits.leaves_last_rows) - 1;
   for (size_t index = 1; index < slices.size() && free_count >= min_slice_row_count_; ++index) {
     slices[index].row_count = std::min(row_counts[index], free_count);
     free_count -= slices[index].row_count;

@@ -8,6 +8,7 @@
 
 #include "coordinator/cache/coordinator_links.h"
 #include "coordinator/engine/pass_pipeline.h"
+#include "coordinator/engine/pass_planner.h"
 
 namespace codedlm::coordinator {
 
@@ -25,7 +26,7 @@ class PromptSpreader final : private CoordinatorObserver {
   // As FillPass, but the first chunk can have more rows than the owner's, for peers.
   // Pass the result to StartPass, unless it is empty.
   std::vector<SessionChunk> PlanPass(const std::vector<std::shared_ptr<Session>>& sessions,
-                                     uint32_t own_row_count) const;
+                                     const PromptLimits& limits) const;
   void StartPass(std::vector<SessionChunk> chunks);
   // Releases the peers of the last pass, if any. Call it when the pipeline is idle and that pass
   // has been committed or dropped.
@@ -54,7 +55,7 @@ class PromptSpreader final : private CoordinatorObserver {
   // Returns whether `peer` offers rows, and has memory for the blocks of `session`.
   bool IsCoordinatorAvailable(uint32_t peer, const Session& session) const;
   std::vector<RemoteSlice> PlanSlices(const Session& session, uint32_t total_row_count,
-                                      uint32_t max_own_row_count) const;
+                                      const PromptLimits& limits) const;
   // Sends `peer` the next block of `session` that it lacks, with or without its resident values.
   void SendNextBlock(uint32_t peer, Session& session, bool includes_values);
   void SendRequest(uint32_t slice_index, const std::vector<uint32_t>& boundaries);

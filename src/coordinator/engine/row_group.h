@@ -25,6 +25,7 @@ struct LaneServices {
   const WeightRoundFactory& weight_rounds;
   BlockCache& cache;
   ProductFilter filter_products;
+  std::function<bool()> is_answer_pass_late;
 };
 
 // A few consecutive rows of one session, which move through the graph by themselves: each step is a

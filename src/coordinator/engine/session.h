@@ -36,6 +36,10 @@ struct Session {
   uint32_t CountAnswerTokens() const {
     return sequence->GetTokens().size() - job.prompt_token_count;
   }
+  // Returns the pending rows, less the last one of a prompt if `leaves_last_row`.
+  uint32_t CountDueRows(bool leaves_last_row) const {
+    return sequence->GetPendingCount() - (leaves_last_row && CountAnswerTokens() == 0 ? 1 : 0);
+  }
   // The delay doubles, so that a session that keeps failing leaves the passes to the others.
   void RecordCacheFailure(uint64_t tick) {
     retry_tick = tick + ComputeBackoff<uint64_t>(cache_failure_count++, 1, 32);
@@ -72,6 +76,9 @@ struct Session {
   uint64_t unreadable_tick_count = 0;
   // Cache rounds that failed since furthest_position last advanced.
   uint32_t cache_failure_count = 0;
+  // Of its blocks, when it last waited for them to become resident, and until when it does.
+  uint64_t non_resident_bytes = 0;
+  uint64_t residency_timeout_tick = 0;
   uint64_t retry_tick = 0;  // After such a failure, the session waits until this tick.
 
   // For each peer that was asked for a slice: how many of the first blocks it has.

@@ -12,6 +12,8 @@ namespace {
 
 // A waiting peer repeats its query on every tick.
 constexpr uint32_t kAwaitedTicks = ConvertToTicks(std::chrono::milliseconds(500));
+// A prompt waits this long for the next of its blocks to become resident.
+constexpr uint64_t kResidencyTimeoutTicks = ConvertToTicks(std::chrono::seconds(2));
 
 }  // namespace
 
@@ -340,7 +342,25 @@ bool SessionTable::PrepareSession(const std::shared_ptr<Session>& session) {
     if (is_started) return false;
   }
   tails_.RestoreTail(sequence);
-  return IsReadable(sequence);
+  return IsReadable(sequence) && !AwaitResidency(*session);
+}
+
+// Returns whether BlockRepairer is about to make all blocks of `session` resident. Until then, each
+// pass of many rows would fetch them too, in one lane and without slices.
+bool SessionTable::AwaitResidency(Session& session) {
+  uint64_t byte_count = 0;
+  for (const BlockPin& block : session.sequence->GetBlocks()) {
+    if (block->values == nullptr)
+      byte_count += cache_.GetSealedLayout(block->index).GetBlockValueSize();
+  }
+  const uint64_t previous_count = std::exchange(session.non_resident_bytes, byte_count);
+  if (byte_count == 0 || session.sequence->GetPendingCount() <= kMaxAnswerRowCount ||
+      byte_count > cache_.GetFreeResidentBytes()) {
+    session.residency_timeout_tick = 0;
+  } else if (previous_count == 0 || byte_count < previous_count) {
+    session.residency_timeout_tick = devices_.GetTick() + kResidencyTimeoutTicks;
+  }
+  return devices_.GetTick() < session.residency_timeout_tick;
 }
 
 // Returns whether an earlier session computes the next block of `session`, and marks it as awaited.

@@ -80,6 +80,7 @@ class SessionTable {
   void AdmitSession(std::shared_ptr<Session> session);
   bool IsReadable(const CachedSequence& sequence) const;
   bool PrepareSession(const std::shared_ptr<Session>& session);
+  bool AwaitResidency(Session& session);
   bool AwaitLocalBlock(const Session& session);
   BlockIntent AwaitBlockForCoordinator(const Digest& name, uint32_t index);
 

@@ -27,7 +27,7 @@ void LimitUserShares(std::span<const SessionShare> sessions,
   plan.answers = std::move(answers);
 
   if (std::ranges::all_of(plan.prompts, is_limited)) {
-    plan.prompt_row_count = std::min(plan.prompt_row_count, kLimitedPromptRowCount);
+    plan.prompt_limits.row_count = std::min(plan.prompt_limits.row_count, kLimitedPromptRowCount);
   } else {
     std::erase_if(plan.prompts, is_limited);
   }

@@ -29,7 +29,8 @@ struct MergePlan {
   uint32_t owner_count = 0;
   uint32_t row_count = 0;  // Of all owners.
   uint32_t lane_count = 1;
-  uint32_t rotation = 0;  // This owner's first rows are in this lane, modulo lane_count.
+  bool is_beside_prompts = false;  // On any of the owners.
+  uint32_t rotation = 0;           // This owner's first rows are in this lane, modulo lane_count.
   std::array<double, coding::kMaxDeviceCount> device_costs{};
   double parity_cost = 0;  // 0 if it is unknown.
 };

@@ -25,7 +25,7 @@ void RoundEventTap::CountRequest(const proto::RoundRequest& request) {
   if (request.round_id() > round.round_id) {
     if (request.merged_lane() > 0) ++counts_["merged rounds"];
     if (request.has_prefill_rows() && request.has_decode_rows() && !request.is_bulk())
-      ++counts_["rounds with riding prompts"];
+      ++counts_["answer rounds with a prompt's row"];
     if (!round.has_all_input && round.matrix_index == work.matrix_index())
       ++counts_["restarted inputs"];
     round = {request.round_id(), work.matrix_index()};

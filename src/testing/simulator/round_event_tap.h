@@ -11,7 +11,7 @@
 namespace codedlm::testing {
 
 // Watches one engine's connections to the devices, and counts the uses of merged lanes, the
-// wavefront and riding prompts.
+// wavefront and last rows of prompts.
 class RoundEventTap final : public TransportDecorator {
  public:
   // `counts` is by event name, and outlives this object.

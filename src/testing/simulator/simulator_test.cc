@@ -46,9 +46,9 @@ class SimulatorTest : public ::testing::Test {
 };
 
 TEST_F(SimulatorTest, DeviceFaultsNeverStallAnswers) {
-  RunProfile(Profile::kDeviceFaults,
-             {"cache rounds", "repaired block shares", "evidence files", "merged rounds",
-              "held replies", "partial inputs", "restarted inputs", "rounds with riding prompts"});
+  RunProfile(Profile::kDeviceFaults, {"cache rounds", "repaired block shares", "evidence files",
+                                      "merged rounds", "held replies", "partial inputs",
+                                      "restarted inputs", "answer rounds with a prompt's row"});
 }
 
 TEST_F(SimulatorTest, RequestsCompleteWithinBudget) {
