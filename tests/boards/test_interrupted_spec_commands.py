@@ -2,12 +2,12 @@
 
 import itertools
 import shutil
-import signal
 import subprocess
 
 import pytest
 from board_network import BACKUP, COORDINATOR_HOSTS, ONE_DEVICE, STATION, UPDATE, requires_root
 
+from interruptions import generate_interruptions
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path
 
@@ -25,31 +25,11 @@ def host(network):
     return host
 
 
-def generate_interruptions(network, syscall, arguments, prepare_run=lambda: None):
-    """Yields after each killed run, and ends with the first run that reaches its end."""
-    for call_number in itertools.count(1):
-        prepare_run()
-        injection = f"--inject={syscall}:signal=KILL:when={call_number}"
-        tracer = ("strace", "--follow-forks", "--output=/dev/null", f"--trace={syscall}", injection)
-        # LeakSanitizer does not run under ptrace.
-        command = [
-            *tracer,
-            "--env=LSAN_OPTIONS=detect_leaks=0",
-            get_binary_path(),
-            *map(str, arguments),
-        ]
-        result = subprocess.run(command, cwd=network.directory, capture_output=True, text=True)
-        if result.returncode != -signal.SIGKILL:
-            assert result.returncode == 0 and call_number > 1, result.stderr
-            return
-        yield
-
-
 @pytest.mark.usefixtures("host")
 def test_key_change_leaves_exactly_one_valid_key_in_the_directory(network, syscall):
     keys = {network.read_api_key()}
     arguments = (*UPDATE, "--new-api-key", "--directory", STATION)
-    for _ in generate_interruptions(network, syscall, arguments):
+    for _ in generate_interruptions(network.directory, syscall, arguments):
         network.run_on_station(*UPDATE)
         network.run_on_station("key", "list")
         keys.add(network.read_api_key())
@@ -74,7 +54,7 @@ def test_export_into_an_old_copy_never_turns_its_file_into_an_edit(network, host
         shutil.copytree(old_copy, network.directory / BACKUP)
 
     arguments = ("station", "export", "--directory", BACKUP)
-    for _ in generate_interruptions(network, syscall, arguments, restore_old_copy):
+    for _ in generate_interruptions(network.directory, syscall, arguments, restore_old_copy):
         update = [get_binary_path(), *UPDATE, "--directory", network.directory / BACKUP]
         result = subprocess.run(update, capture_output=True, text=True)
         assert result.returncode == 0 or "this directory is outdated" in result.stderr
@@ -90,7 +70,7 @@ def test_enrollment_gives_files_that_advance_the_store(network, host, syscall):
         network.add_option("coordinator", f"# Edit {next(notices)}")
 
     arguments = ("enroll", "--directory", STATION)
-    for _ in generate_interruptions(network, syscall, arguments, edit_spec):
+    for _ in generate_interruptions(network.directory, syscall, arguments, edit_spec):
         network.run_codedlm(*arguments)
     network.install_node(host, "coordinator", 0)
     network.wait_for_states({"coordinator-0": "paused", "device-0": "unavailable"})
@@ -104,7 +84,7 @@ def test_enrollment_gives_files_that_advance_the_store(network, host, syscall):
 def test_replacement_issues_no_generation_that_the_store_lacks(network, syscall):
     certificate_file = network.directory / STATION / "authority/device-0.pem"
     arguments = ("replace", "--device", 0, "--directory", STATION)
-    for _ in generate_interruptions(network, syscall, arguments):
+    for _ in generate_interruptions(network.directory, syscall, arguments):
         command = ["openssl", "x509", "-noout", "-subject", "-in", certificate_file]
         subject = subprocess.run(command, capture_output=True, text=True, check=True).stdout
         generation = int(subject.rpartition("-")[2])

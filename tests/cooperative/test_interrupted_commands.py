@@ -1,6 +1,5 @@
 """Kills each command at each write to a file or a socket, and repeats it, also from a backup."""
 
-import itertools
 import shutil
 import subprocess
 
@@ -13,36 +12,8 @@ from test_member_keys import (
     run_key_command,
 )
 
+from interruptions import check_each_step
 from load_tool.station import get_binary_path, run_command, start_station
-
-# A file changes at its rename, and each call to a station has a connection of its own.
-STEP_SYSCALLS = ("/^rename", "fsync", "connect", "/^(recv|write$)")
-
-
-def run_until_step(syscalls, step_number, *arguments):
-    """Kills codedlm when a thread starts its call number `step_number` of one of `syscalls`."""
-    injection = f"--inject={syscalls}:signal=KILL:when={step_number}"
-    tracer = ("strace", "--follow-forks", "--output=/dev/null", f"--trace={syscalls}", injection)
-    # LeakSanitizer does not run under ptrace.
-    command = (*tracer, "--env=LSAN_OPTIONS=detect_leaks=0", get_binary_path(), *arguments)
-    result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
-    assert result.returncode in (0, -9), result.stderr
-    return result
-
-
-def check_each_step(check_step):
-    """Calls `check_step(run, index)`, which must return the result of one call of `run`."""
-    indexes, kill_count = itertools.count(), 0
-    for syscalls in STEP_SYSCALLS:
-        for step_number in itertools.count(1):
-
-            def run(*arguments, step=(syscalls, step_number)):
-                return run_until_step(*step, *arguments)
-
-            if check_step(run, next(indexes)).returncode == 0:
-                break
-            kill_count += 1
-    assert kill_count >= 2
 
 
 @pytest.fixture

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 import pytest
 
+from interruptions import check_each_step
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
@@ -26,6 +27,14 @@ def read_highest_record(device):
     path = device.data_directory / "witness"
     records = re.findall(rb"(?s)witness1(.{8})", path.read_bytes()) if path.exists() else []
     return max((int.from_bytes(record, "little") for record in records), default=0)
+
+
+def wait_for_loss_report(station):
+    def is_loss_reported():
+        reasons = [status["pause_reason"] for status in station.fetch_statuses()]
+        return len(reasons) == 3 and all("store accept-loss" in str(text) for text in reasons)
+
+    wait_until(is_loss_reported, "every coordinator reports the loss")
 
 
 def test_restored_backup_serves_nothing_until_the_loss_is_accepted(launch_station, tmp_path):
@@ -51,11 +60,7 @@ def test_restored_backup_serves_nothing_until_the_loss_is_accepted(launch_statio
         station.replace_disk(node, None if node.id == 1 else tmp_path / node.name)
         station.start_node(node)
 
-    def is_loss_reported():
-        reasons = [status["pause_reason"] for status in station.fetch_statuses()]
-        return len(reasons) == 3 and all("store accept-loss" in str(text) for text in reasons)
-
-    wait_until(is_loss_reported, "every coordinator reports the loss")
+    wait_for_loss_report(station)
     assert not any(station.has_joined(node) for node in station.coordinators)
     with pytest.raises(LoadToolError, match=r"(?s)key revocations.*HTTP 503"):
         run_client_command(station, "ask", "--api-key", key, "Hello")
@@ -63,3 +68,31 @@ def test_restored_backup_serves_nothing_until_the_loss_is_accepted(launch_statio
     assert "Accepted: " in run_client_command(station, "store", "accept-loss")
     assert "ana   active" in run_client_command(station, "key", "list")
     run_checked_workload(station, {"requests": make_requests(3)})
+
+
+def test_interrupted_acceptance_of_a_loss_can_be_repeated(launch_station):
+    station = launch_station("--devices", 1, "-k", 1, "-f", 0)
+    command = ("store", "accept-loss", "--directory", station.directory)
+
+    def check_step(run, index):
+        run_client_command(station, "key", "create", f"user-{index}")
+        run_checked_workload(station, {"requests": make_requests(1)})
+        station.kill_nodes(station.coordinators, with_store_members=True)
+        for node in station.coordinators:
+            station.replace_disk(node, None)
+            station.start_node(node)
+        wait_for_loss_report(station)
+        result = run(*command)
+        if result.returncode != 0:
+            try:
+                run_command(get_binary_path(), *command)
+            except LoadToolError as error:
+                assert "has lost no revision" in str(error)
+                wait_until(
+                    lambda: all(map(station.has_joined, station.coordinators)),
+                    "the acceptance of the killed command has started the store",
+                )
+        assert "user-" not in run_client_command(station, "key", "list")
+        return result
+
+    check_each_step(check_step, ["connect"])
