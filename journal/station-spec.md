@@ -38,6 +38,22 @@ boards pull. The design review estimated that about 700 lines would replace 1,44
 routes on the coordinators, the boards' trial, and `station export`. `tests/boards` went from 24 test files and 119 tests to 10 files and 66. With 16 tests at a time on five cores
 of a busy machine, their times summed to 5,365 s with 0.4.0 and to 2,437 s afterwards, in one run each.
 
+These are all lines of the `.cc`, `.h` and `.proto` files, without tests, fixtures, fuzzers and benchmarks. Commit f7e249f5 has the spec, the cluster version, the
+conditional writes, the crash records and the store's decision function. It also has demotion and the self-check's gates, which these counts cannot separate.
+
+| Modules | 0.4.0 | f7e249f5 |
+|---|---|---|
+| `admin` and `client`, formerly below `api`, between which files have moved | 4,649 | 4,000 |
+| `cli` | 2,723 | 2,697 |
+| `store` | 6,688 | 6,679 |
+| `cooperative` and `coordinator/registry` | 1,732 | 1,939 |
+| `station` | 5,210 | 5,811 |
+| `coordinator/control` | 7,354 | 8,242 |
+| `api` | 4,121 | 5,039 |
+| Together | 32,477 | 34,407 |
+
+A later search of these modules found no function without a caller, and no six identical lines of C++ in two places.
+
 **Cost.** An update starts with the boards' next report, up to 10 s later, where the command's discovery took 6 s. A key change restarts nothing, and took 0.3 s in one run on eight emulated boards.
 
 ## Leads that nobody has run

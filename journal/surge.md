@@ -48,7 +48,7 @@ These rules were tested in virtual time only, where the engine is a model. Their
 | Peers report their shared prefixes, and the log names the station of a user's earlier turns | The job goes there although another is idle | Asking peers about each prompt, which would disclose it to all |
 | A job moves if its answer would end twice as soon | 24 jobs that a partition kept at home spread over four stations, and then stay | Moving to a peer that has only just returned; an existing test caught that |
 
-A pass counts as two rows more than it has. That follows from 5.1 tokens/s for one answer and 35.6 for 25, or about 8 for each owner: 196 and 702 ms, so 69 ms for each row and 127 ms besides.
+At first a pass counted as two rows more than its owner had; the last section changes that. It followed from 5.1 tokens/s for one answer and 35.6 for 25, or about 8 for each owner: 196 and 702 ms, so 69 ms for each row and 127 ms besides.
 
 ## The rehearsal
 
@@ -70,7 +70,7 @@ at the four stations as 8, 8, 9 and 13. The one with 13 had been cut off, and th
 
 ## The question for separate machines
 
-This run has not been made. One machine cannot answer it, because 40 stations need about 20 cores and have 280 processes, and starved coordinators demote each other.
+One machine cannot answer it, because 40 stations need about 20 cores and have 280 processes, and starved coordinators demote each other.
 
 **Do 40 stations reach a p99 of 4 minutes, and of 6 with the busy station dark, at an 80 ms round trip with 1% loss, uneven load and a partition, with every token correct and no acknowledged request lost?** It also decides three things that only the scale shows:
 
@@ -78,4 +78,36 @@ This run has not been made. One machine cannot answer it, because 40 stations ne
 - Whether the cached prefixes concentrate the jobs on too few stations, as a cold prefix costs as much as one or two answers.
 - Whether the stations that are cut off need a lower threshold for moves.
 
-The smallest cluster for it has 40 machines of 2 cores. It needs four runs of about 10 to 25 minutes: this version and 0.4.0, each with and without the dark station, and all with the partition.
+The smallest cluster for it has 40 machines of 2 cores. Two runs at a time shared them. With the failed attempts, this took 80 core-hours.
+
+## The answer
+
+They do, after one change. [performance.md](../docs/performance.md#a-surge) has the conditions and the figures. 0.4.0 has one run of each kind, and this version one with the outage.
+
+The first run, at 2e7454ea and with the dark station, had a p99 of 339 s. The 200 questions of the other stations took longer than with 0.4.0, which never moves a job. Each station computed about 2,400 prompt
+tokens and 3,800 answer tokens, and *recomputed* about 6,000. The median token gap was the expected 0.28 s, but every answer kept stopping for 6 to 10 s behind the prefill of a job that had just moved in.
+
+| Cause | Change |
+|---|---|
+| A coordinator offered only its own jobs, but its pass time depends on those of its whole station. The difference counted as slowness, against samples that idle stations keep for an hour. Stations with more jobs therefore looked slow, and their jobs moved | An offer has the jobs and the remaining prompts of the station, from the heartbeats. A pass counts as 7 rows more than the station has: 151 ms for one answer and 614 ms for 25 give 19 ms for each row and 132 ms besides |
+| Only the coordinator that had run a job had a sample, so the other two of a slow station got the median | Each coordinator measures its station |
+| The hosts took the virtual machines' cores away, some for a quarter of the time, which caused 94 demotions. Each returned the hosted jobs at once, although it lasts 3 s and a recomputation 6 to 20 s | They return after 4 s |
+
+The overhead of 7 rows makes the ratios between stations smaller, so a move now needs a speedup of 1.5 instead of 2. The changes were measured only together, because a run takes 40 machines:
+
+| With the dark station, seed 4101 | 2e7454ea | 2c465881 |
+|---|---|---|
+| Completion p50, p99 | 264 s, 339 s | 167 s, 230 s |
+| First token p99 | 94 s | 69 s |
+| Stations that computed a part of an answer, on average | 3.5 | 1.7 |
+| Demotions | 94 | 123 |
+
+- **Declines settle.** Five seconds after the last arrival, 20 of the 26 fast stations on the larger side of the partition had 10 or 11 jobs.
+- **Prefixes do not concentrate the jobs.** The opposite happens: a station computes about 2,400 prompt tokens, of which its own questions' ends are about 900. A coordinator reports only the prefixes that it has computed itself. Reporting its station's could save up to 20 s, and was not built.
+- **The stations that were cut off** had 2 to 7 jobs then, and most had 7 or 8 a minute later.
+
+The slowest answers are those that a slow station keeps by `min_local_job_count`, and those that move several times. Without the outage, the margin is only 7 to 10%.
+The stand-in is too narrow to [merge lanes](../docs/design/rounds.md#merged-lanes), and models neither memory limits nor long contexts.
+
+I expected the outage to be the harder case. It costs about 10 s at p99, against 700 s with 0.4.0, whose users wait for their station.
+One run with seed 4102 was abandoned before its surge, because a starved machine was not ready within 42 s. The next had 90 s.
