@@ -52,7 +52,7 @@ conditional writes, the crash records and the store's decision function. It also
 | `api` | 4,121 | 5,039 |
 | Together | 32,477 | 34,407 |
 
-A later search of these modules found no function without a caller, and no six identical lines of C++ in two places.
+A later search of these modules found no function without a caller, and only one function that is written twice, the six lines of `RemoveTree`.
 
 **Cost.** An update starts with the boards' next report, up to 10 s later, where the command's discovery took 6 s. A key change restarts nothing, and took 0.3 s in one run on eight emulated boards.
 
