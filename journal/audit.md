@@ -33,10 +33,33 @@ Two replays prove that an answer is wrong, but not who made it so.
 | Intersect the suspects of several failures | Faults on A and on B, with suspects {A, C} and {B, C}, blame the honest C |
 | **Blame a sole producer; otherwise purge all suspects and stop sharing cache data** | Chosen. A lasting fault is named by the next failure, often the correction. A single glitch costs 25 answers without helpers |
 
+## Which mode is the default
+
+One question of 600 tokens with an answer of 100, on `13b` with two layers and 14 devices. These counts are over all coordinators, and do not depend on the host's load.
+
+| | Weight rounds | MB from the devices |
+|---|---|---|
+| The answer alone, twice | 1,015 and 1,015 | 92 and 93 |
+| Its idle-time audit afterwards | 478 and 478 | 178 and 172 |
+| The answer with a required audit | 1,529 | 273 |
+
+The coordinators' links bound the main job, and a required audit triples their bytes. A lone question also loses the links of its two helpers. Neither can cost under a tenth, so the idle-time audit is the
+default. That is an inference from the bytes: the host was too busy for timings. `scripts/benchmark --measures audit burst` times both modes.
+
+The idle-time audit starts no round while a foreground request is active. The main job pays for two further keys in each submission, and for the replies to one abandoned pass.
+
+## Tests
+
+In 1,670 simulator seeds from 4,000,000,000, every wrong answer was flagged, no right one failed, and no honest coordinator was put in quarantine. A first run of 400 had 453 failed audits,
+199 quarantines and 133 separations of the caches.
+
 ## What failed
 
 - The first correction went to the coordinator that its own transaction had put in quarantine, because the views were up to 100 ms old. The mirror's change now refreshes them first.
 - The property test of the verdict found that a faulty auditor could fail a right answer, by objecting to the prompt while claiming not to have checked it.
 - Idle-time audits first ran only on ready coordinators. In 22 of 400 simulator seeds, damaged memory impaired two of them, and the audits waited. Impaired ones now audit if no other can.
+- In 11 of those seeds, a device lied about a block that the faulty coordinator had miscomputed. Its exclusion is just, but the evidence fails offline, where the right block is computed. This stays as a limit.
+- A batch first kept the station busy, so nothing was audited for its duration. Background requests no longer count as work.
+- A quarantine replaced the reason by which a drain is recognized, so an upgrade would have waited for that coordinator forever.
 - Without a digest of the parser's settings, a changed `system_prompt` would have made honest coordinators outvote each other during a rollout.
 - Audits between two measures of a benchmark would compete with its kernel rooflines, so `scripts/benchmark` turns them off unless a variant names the key.

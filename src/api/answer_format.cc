@@ -1,5 +1,7 @@
 #include "api/answer_format.h"
 
+#include <algorithm>
+
 #include "api/choice_formatter.h"
 #include "api/request_summary.h"
 #include "request/inference_request.h"
@@ -102,6 +104,11 @@ Json FormatRequestState(const coordinator::ServedModel& model,
   Json state = FormatEnvelope(model, record, "request");
   state["state"] = GetRequestStateName(record.state);
   state["audit"] = GetAuditStateName(record);
+  const auto has_checked_prompt = [](const auto& report) {
+    return report.second.has_checked_prompt;
+  };
+  state["is_tokenization_audited"] =
+      std::ranges::count_if(record.audit.reports, has_checked_prompt) >= 2;
   state["correction"] = FormatOptionalText(record.audit.correction_id);
   state["owner"] = FormatOptional(record.owner_id);
   state["token_ids"] = record.answer;

@@ -52,7 +52,9 @@ def test_every_kind_of_request_passes_its_audit(shared_station):
         ("/v1/messages", CHAT_REQUEST),
     ]
     ids = [call_api(replica, "POST", path, body).headers["X-Request-Id"] for path, body in calls]
-    assert [wait_for_audit(replica, request_id)["audit"] for request_id in ids] == ["passed"] * 5
+    for request_id in ids:
+        state = wait_for_audit(replica, request_id)
+        assert (state["audit"], state["is_tokenization_audited"]) == ("passed", True)
     status = replica.fetch_json("/v1/status")
     assert (status["audits"]["failed"], list_quarantined_ids(replica)) == (0, [])
 

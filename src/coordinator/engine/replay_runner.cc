@@ -135,9 +135,10 @@ void ReplayRunner::StartPass() {
   is_pass_required_ = !sessions.empty();
   if (!is_pass_required_ && is_station_idle_) sessions = PrepareSessions(/*is_required=*/false);
   // The clients of started answers wait for a few rows each.
-  std::ranges::stable_partition(sessions, [](const std::shared_ptr<Session>& session) {
-    return session->sequence->GetComputedCount() >= session->job.prompt_token_count;
-  });
+  std::stable_partition(
+      sessions.begin(), sessions.end(), [](const std::shared_ptr<Session>& session) {
+        return session->sequence->GetComputedCount() >= session->job.prompt_token_count;
+      });
   std::vector<SessionChunk> chunks = FillPass(sessions, kMaxReplayRowCount, /*can_seal=*/true);
   if (chunks.empty()) return;
   integrity_.RecordStart(chunks);

@@ -191,6 +191,7 @@ void AddAudits(ScenarioRandom& random, Scenario& scenario) {
     request.submit_time += random.DrawTime(random.DrawChoice<Duration>({1ms, 2 * kActivePeriod}));
   if (random.DrawBoolean(0.3)) AddBitFlips(scenario.requests, random, scenario.faults);
   if (random.DrawBoolean(0.1)) AddCodeDamage(scenario.requests, random, scenario.faults);
+  if (scenario.seed % 5 == 0) scenario.disk_cache_limits = {1U << 30, 1U << 30, 1h};
 }
 
 double ConvertToSeconds(Duration duration) {

@@ -223,7 +223,7 @@ TEST_F(AuditorTest, OtherAnswersOfAFaultyCoordinatorOvertakeTheBacklog) {
   StartAuditingStation();
   const auto submit_answer = [&](uint32_t helper_mask) {
     engines_[0].helper_mask = helper_mask;
-    const std::string id = SubmitRequest(0, MakeSpec(5));
+    std::string id = SubmitRequest(0, MakeSpec(5));
     RunFor(0.5);
     return id;
   };
