@@ -414,6 +414,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [proxy-trace-crash](proxy-trace-crash.md): One TRACE request ended the proxy
 - [proxy-trailing-slash-loses-failover](proxy-trailing-slash-loses-failover.md): A final slash in the path turned off the proxy's failover
 - [proxy-waits-on-dead-connection](proxy-waits-on-dead-connection.md): The proxy waited for ever on a connection that had died silently
+- [renewal-fails-during-election](renewal-fails-during-election.md): `cooperative renew` failed when a coordinator lacked the store for a moment
 - [replay-rounds-seed](replay-rounds-seed.md): The manual's replay command gave other tokens for a large seed
 - [retry-timeout-ignored](retry-timeout-ignored.md): The proxy and `ask` retried for ever when each 503 was slow
 - [revoked-key-freezes-peer-list](revoked-key-freezes-peer-list.md): A client whose key was revoked kept its list of peers for ever

@@ -50,6 +50,8 @@ Result<std::string> RenewHttpsCertificate(const station::StationDirectory& stati
   CODEDLM_ASSIGN_OR_RETURN(client::StationClient client,
                            client::StationClient::Create({station.GetPath(), {url}}));
   constexpr const char* kPath = "/v1/https-certificate";
+  // The write needs this coordinator's own access to the store, which an election interrupts.
+  constexpr auto kRetryTimeout = std::chrono::seconds(20);
   CODEDLM_ASSIGN_OR_RETURN(const Json present, client.FetchJson({.path = kPath}));
   CODEDLM_ASSIGN_OR_RETURN(
       const auto node, station::ParseCertificates(client::GetText(present, "node_certificate")));
@@ -63,7 +65,7 @@ Result<std::string> RenewHttpsCertificate(const station::StationDirectory& stati
                            station.CertifyHttpsKey(*X509_get0_pubkey(node[0].get()), address.host));
   CODEDLM_ASSIGN_OR_RETURN(
       const Json renewed,
-      client.SendCommand({"POST", kPath, {}, FormatJson({{"https_chain", chain}})}));
+      client.SendCommand({"POST", kPath, {}, FormatJson({{"https_chain", chain}})}, kRetryTimeout));
   return "valid until " + client::FormatUnixTime(renewed.at("expires"));
 }
 

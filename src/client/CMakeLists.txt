@@ -1,1 +1,2 @@
-codedlm_add_module(client DEPENDS codedlm_cooperative codedlm_http codedlm_station)
+codedlm_add_module(client DEPENDS codedlm_cooperative codedlm_http codedlm_station
+                   TEST_DEPENDS codedlm_net)

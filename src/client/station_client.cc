@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
 #include <ctime>
+#include <thread>
 
 #include "base/file.h"
 #include "base/utf8.h"
@@ -16,6 +17,7 @@ namespace {
 
 constexpr size_t kMaxJsonBytes = 16 << 20;
 constexpr auto kCallTimeout = std::chrono::seconds(5);
+constexpr auto kCommandRetryDelay = std::chrono::milliseconds(250);
 
 StatusCode ConvertHttpStatus(unsigned status) {
   if (status == 401 || status == 403) return StatusCode::kPermissionDenied;
@@ -271,9 +273,21 @@ Result<Json> StationClient::FetchJson(const net::HttpRequest& request) {
   return MakeError(StatusCode::kUnavailable, "no coordinator is available:{}", reasons);
 }
 
-Result<Json> StationClient::SendCommand(net::HttpRequest request) {
-  CODEDLM_RETURN_IF_ERROR(AddCommandHeaders(FetchJson({.path = "/v1/revision"}), request.headers));
-  return FetchJson(request);
+Result<Json> StationClient::SendCommand(net::HttpRequest request,
+                                        std::chrono::seconds retry_timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + retry_timeout;
+  const auto fetch_with_retries = [&](const net::HttpRequest& attempt) {
+    Result<Json> reply = FetchJson(attempt);
+    while (reply.GetStatus().GetCode() == StatusCode::kUnavailable &&
+           std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(kCommandRetryDelay);
+      reply = FetchJson(attempt);
+    }
+    return reply;
+  };
+  CODEDLM_RETURN_IF_ERROR(
+      AddCommandHeaders(fetch_with_retries({.path = "/v1/revision"}), request.headers));
+  return fetch_with_retries(request);
 }
 
 Result<Json> StationClient::SendCoordinatorCommand(net::HttpRequest request) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -58,8 +59,9 @@ class StationClient {
   // lags may refuse a new key. If none does, returns the first refusal, if any.
   Result<Json> FetchJson(const net::HttpRequest& request);
   // As FetchJson, for an administrative write. All attempts name the store's revision from before
-  // the first one, so the write is applied at most once, and never after a later command.
-  Result<Json> SendCommand(net::HttpRequest request);
+  // the first one, so the write is applied at most once, and never after a later command. While
+  // no coordinator is available, it repeats the attempts until `retry_timeout` has passed.
+  Result<Json> SendCommand(net::HttpRequest request, std::chrono::seconds retry_timeout = {});
   // As FetchJsonOnce, for a write of the current coordinator's own state, which has its revision
   // at `request.path` + "/revision".
   Result<Json> SendCoordinatorCommand(net::HttpRequest request) const;
