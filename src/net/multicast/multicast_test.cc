@@ -322,6 +322,11 @@ TEST_P(FanOutSocketTest, SavesCopiesAndCarriesReplies) {
   ASSERT_TRUE(
       testing::RunLoopUntil(loop, [&] { return sender_events.frames.size() == replies.size(); }));
   EXPECT_TRUE(std::ranges::equal(sender_events.frames, replies, testing::AreFramesEqual));
+
+  receivers[1]->SendFrame(0, {"no payload", nullptr});
+  ASSERT_TRUE(
+      testing::RunLoopUntil(loop, [&] { return sender_events.frames.size() > replies.size(); }));
+  EXPECT_EQ(sender_events.frames.back().header, "no payload");
 }
 
 }  // namespace
