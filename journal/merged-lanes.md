@@ -33,7 +33,7 @@ and a value above 127 then have one remedy: compute the input from the checked r
 with one scale, so keys, checks and evidence did not change. The model had repeated the pass instead.
 
 **Prompts ride up to a target time for the pass.** That one rule replaced bursts, yielding, pausing, their excess time and the peers' prompt age. Prompts that peers help with, or that
-need fetch rounds, keep a pass of their own: a paused peer would otherwise stall the answers for a second.
+need fetch rounds, keep a pass of their own: a paused peer would otherwise stall the answers for a second. Riding later [lost to bulk passes](prompts-beside-answers.md), and was removed.
 
 ## Measurements
 
