@@ -60,6 +60,21 @@ TEST_F(EnginePriorityTest, ForegroundJobTakesTheMemoryOfAPausedJob) {
   ExpectReferenceAnswers();
 }
 
+TEST_F(EnginePriorityTest, ProbeOfAStalledOwnerPausesNoBackgroundJob) {
+  StartStation();
+  engines_[0]->filter.should_drop = [](uint32_t, const Frame& frame) {
+    proto::CoordinatorMessage message;
+    return message.ParseFromString(frame.header) && message.has_round();
+  };
+  StartBackgroundJob(0, "background", MakePrompt(1, 20), 10);
+  WaitUntil([&] { return !engines_[0]->status.pause_reason.empty(); });
+  engines_[0]->engine.StopJob("background");
+  scheduler_.RunFor(std::chrono::seconds(1));
+  ASSERT_EQ(engines_[0]->status.running_job_count, 1);
+  ResumeJob(1, "background");
+  ExpectReferenceAnswers();
+}
+
 TEST_F(EnginePriorityTest, ManyAnswersOfOneUserTakeTurnsBesideAnotherUser) {
   StartStation();
   for (int index = 0; index < 16; ++index)

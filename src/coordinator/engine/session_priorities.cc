@@ -3,13 +3,18 @@
 #include <algorithm>
 
 #include "coordinator/engine/session_table.h"
+#include "coordinator/engine/stall_probe.h"
+#include "coordinator/engine/system_prompt_warmer.h"
 #include "coordinator/engine/user_shares.h"
 
 namespace codedlm::coordinator {
 
 void SessionTable::AddPriorityLoad(proto::CoordinatorLoad& load) const {
   const auto add_scope = [&](const std::shared_ptr<Session>& session) {
-    if (!session->job.is_background) load.add_foreground_scopes(session->scope_hash);
+    const InferenceJob& job = session->job;
+    // No progress clock ends the engine's own jobs, so a stalled one would pause others forever.
+    if (job.request_id == kStallProbeRequestId || job.request_id == kSystemPromptRequestId) return;
+    if (!job.is_background) load.add_foreground_scopes(session->scope_hash);
   };
   std::ranges::for_each(admitted_, add_scope);
   std::ranges::for_each(waiting_, add_scope);
