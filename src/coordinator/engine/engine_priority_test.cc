@@ -86,7 +86,8 @@ TEST_F(EnginePriorityTest, ManyAnswersOfOneUserTakeTurnsBesideAnotherUser) {
   WaitForTokens("question", 41);
   for (int index = 0; index < 16; ++index) {
     const std::string id = std::to_string(index);
-    EXPECT_NEAR(answers_[id].size() - earlier_answers[id].size(), 40 * kLimitedAnswerCount / 16, 2);
+    EXPECT_NEAR(answers_[id].size() - earlier_answers[id].size(), 40.0 * kLimitedAnswerCount / 16,
+                2);
   }
   ExpectReferenceAnswers();
 }

@@ -40,13 +40,14 @@ std::vector<uint32_t> SessionTable::ListForegroundScopes() const {
 void SessionTable::UpdatePauses() {
   is_background_paused_ = !ListForegroundScopes().empty();
   const auto move_sessions = [this](auto& source, auto& destination) {
-    const auto moved = std::ranges::stable_partition(
-        source, [](const auto& session) { return !session->job.is_background; });
-    for (const auto& session : moved) {
+    const auto first_moved =
+        std::stable_partition(source.begin(), source.end(),
+                              [](const auto& session) { return !session->job.is_background; });
+    std::for_each(first_moved, source.end(), [&](const auto& session) {
       session->is_stopped = is_background_paused_;
       destination.push_back(session);
-    }
-    source.erase(moved.begin(), moved.end());
+    });
+    source.erase(first_moved, source.end());
   };
   if (is_background_paused_) {
     move_sessions(admitted_, paused_);
