@@ -10,7 +10,7 @@ namespace codedlm {
 struct ComputeTask {
   // Names the tasks that CancelTasks ends together.
   uint32_t lane = 0;
-  // A bulk task starts only when no other task waits.
+  // A bulk task starts only when no other task waits, or when the runner finds it overdue.
   bool is_bulk = false;
   // A yielding task is one step of a long computation. It starts only when no other task waits,
   // except bulk ones.

@@ -15,20 +15,27 @@ constexpr Duration kLoopSlice = std::chrono::microseconds(50);
 }  // namespace
 
 void WorkerPool::TaskQueue::PushTask(ComputeTask task) {
-  const Priority non_bulk_priority = task.is_yielding ? kYielding : kNormal;
-  tasks_[task.is_bulk ? kBulk : non_bulk_priority].push_back(std::move(task));
+  if (task.is_bulk)
+    return tasks_[kBulk].push_back({std::move(task), std::chrono::steady_clock::now()});
+  const Priority priority = task.is_yielding ? kYielding : kNormal;
+  tasks_[priority].push_back({std::move(task), {}});
 }
 
-ComputeTask WorkerPool::TaskQueue::PopTask() {
-  std::deque<ComputeTask>& tasks = *std::ranges::find_if_not(tasks_, std::ranges::empty);
-  ComputeTask task = std::move(tasks.front());
+ComputeTask WorkerPool::TaskQueue::PopTask(Duration max_bulk_wait) {
+  std::deque<Entry>& bulk_tasks = tasks_[kBulk];
+  const bool is_overdue =
+      !bulk_tasks.empty() &&
+      std::chrono::steady_clock::now() - bulk_tasks.front().submission_time >= max_bulk_wait;
+  std::deque<Entry>& tasks =
+      is_overdue ? bulk_tasks : *std::ranges::find_if_not(tasks_, std::ranges::empty);
+  ComputeTask task = std::move(tasks.front().task);
   tasks.pop_front();
   return task;
 }
 
 void WorkerPool::TaskQueue::RemoveLane(uint32_t lane) {
-  for (std::deque<ComputeTask>& tasks : tasks_) {
-    std::erase_if(tasks, [&](const ComputeTask& task) { return task.lane == lane; });
+  for (std::deque<Entry>& tasks : tasks_) {
+    std::erase_if(tasks, [&](const Entry& entry) { return entry.task.lane == lane; });
   }
 }
 
@@ -99,12 +106,12 @@ void WorkerPool::RunLoopTasks() {
 }
 
 std::optional<ComputeTask> WorkerPool::TakeLoopTask(bool allows_bulk) {
-  if (loop_tasks_.CountNonBulkTasks() > 0) return loop_tasks_.PopTask();
+  if (loop_tasks_.CountNonBulkTasks() > 0) return loop_tasks_.PopTask(options_.max_bulk_wait);
   if (!workers_.empty()) {
     const std::unique_lock lock = LockWithSpinning(mutex_);
-    if (HasTaskForLoop()) return worker_tasks_.PopTask();
+    if (HasTaskForLoop()) return worker_tasks_.PopTask(options_.max_bulk_wait);
   }
-  if (allows_bulk && !loop_tasks_.IsEmpty()) return loop_tasks_.PopTask();
+  if (allows_bulk && !loop_tasks_.IsEmpty()) return loop_tasks_.PopTask(options_.max_bulk_wait);
   return std::nullopt;
 }
 
@@ -133,7 +140,7 @@ void WorkerPool::RunWorker(size_t worker_index) {
   options_.initialize_thread();
   std::unique_lock lock(mutex_);
   while (WaitForTask(lock)) {
-    ComputeTask task = worker_tasks_.PopTask();
+    ComputeTask task = worker_tasks_.PopTask(options_.max_bulk_wait);
     running_lanes_[worker_index] = task.lane;
     lock.unlock();
     task.work(worker_index + 1);

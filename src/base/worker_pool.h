@@ -22,6 +22,9 @@ struct WorkerPoolOptions {
   // Whether the loop runs a task that is not bulk when no worker is free for it. No task may
   // block then.
   bool uses_loop_thread = false;
+  // A bulk task that has waited this long precedes all others. Without a limit, saturated threads
+  // let bulk tasks accumulate, with all the memory that they capture.
+  Duration max_bulk_wait = Duration::max();
 };
 
 // The production TaskRunner. Workers put finished tasks on a completion queue, which the loop
@@ -43,13 +46,18 @@ class WorkerPool final : public TaskRunner {
     size_t CountNonBulkTasks() const { return tasks_[kNormal].size() + tasks_[kYielding].size(); }
     size_t CountTasks() const { return CountNonBulkTasks() + tasks_[kBulk].size(); }
     void PushTask(ComputeTask task);
-    ComputeTask PopTask();
+    ComputeTask PopTask(Duration max_bulk_wait);
     void RemoveLane(uint32_t lane);
 
    private:
     enum Priority : uint8_t { kNormal, kYielding, kBulk, kPriorityCount };
 
-    std::array<std::deque<ComputeTask>, kPriorityCount> tasks_;
+    struct Entry {
+      ComputeTask task;
+      std::chrono::steady_clock::time_point submission_time;  // Only of a bulk task.
+    };
+
+    std::array<std::deque<Entry>, kPriorityCount> tasks_;
   };
 
   void ScheduleLoopTasks();

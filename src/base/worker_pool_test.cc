@@ -74,6 +74,25 @@ TEST(WorkerPoolTest, LaterTaskOvertakesYieldingTasksWhichPrecedeBulkTasks) {
   EXPECT_THAT(order, ElementsAre(1, 3, 2, 0));
 }
 
+TEST(WorkerPoolTest, OverdueBulkTaskRunsAlthoughOtherTasksNeverEnd) {
+  ManualLoop loop;
+  WorkerPool pool(loop, 0, {.max_bulk_wait = std::chrono::milliseconds(1)});
+  const auto do_nothing = [](size_t /*thread_index*/) {};
+  bool has_bulk_task_run = false;
+  pool.SubmitTask(
+      {.is_bulk = true, .work = do_nothing, .on_done = [&] { has_bulk_task_run = true; }});
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
+  bool has_timed_out = false;
+  std::function<void()> submit_next = [&] {
+    if (has_bulk_task_run) return;
+    has_timed_out = std::chrono::steady_clock::now() > deadline;
+    if (!has_timed_out) pool.SubmitTask({.work = do_nothing, .on_done = submit_next});
+  };
+  submit_next();
+  loop.RunUntil([&] { return has_bulk_task_run; });
+  EXPECT_FALSE(has_timed_out);
+}
+
 TEST(WorkerPoolTest, WorkersRunConcurrentlyAndCompleteOnTheLoop) {
   ManualLoop loop;
   WorkerPool pool(loop, 3);

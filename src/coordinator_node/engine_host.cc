@@ -11,6 +11,13 @@
 #include "station/transports.h"
 
 namespace codedlm::coordinator_node {
+namespace {
+
+// Several layers' time, so it only affects an owner without idle time. A gigabit link delivers 12
+// MB of replies meanwhile, which bounds what waiting checks of late shares hold.
+constexpr Duration kMaxBulkWait = std::chrono::milliseconds(100);
+
+}  // namespace
 
 struct EngineHost::Instance {
   net::AsioEventLoop loop;
@@ -53,9 +60,10 @@ Status EngineHost::StartEngine(coordinator::EngineOptions options) {
   const Duration poll_duration =
       station::GetPollDuration(config_.thread_count, config_.busy_poll_microseconds);
   loop.SetBusyPollDuration(poll_duration);
-  WorkerPool& workers = instance->workers.emplace(
-      loop, config_.thread_count - 1,
-      WorkerPoolOptions{RecordCrashesOfThisThread, poll_duration, /*uses_loop_thread=*/true});
+  WorkerPool& workers =
+      instance->workers.emplace(loop, config_.thread_count - 1,
+                                WorkerPoolOptions{RecordCrashesOfThisThread, poll_duration,
+                                                  /*uses_loop_thread=*/true, kMaxBulkWait});
   options.self_check = self_check_.MakeEngineOptions(loop);
   options.archive = {instance->disk.emplace(loop, config_.data_directory).GetDisk(),
                      {config_.disk_cache_bytes, config_.disk_cache_write_bytes_per_day,

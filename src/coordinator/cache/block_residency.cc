@@ -138,7 +138,7 @@ void BlockCache::RestoreNextSketch() {
     // New answers wait while the write-back memory is full.
     return steps_.RunSteps([computation] { return computation->RunStep(); },
                            [this, computation] { EndSketchRestoration(*computation); },
-                           !IsWriteBackFull());
+                           [this] { return IsWriteBackFull(); });
   }
 }
 

@@ -169,9 +169,9 @@ void CachedSequence::StartSealingLayer(uint32_t layer, uint32_t end) {
   if (end != computed_count_ + chunk_row_count_ || is_chunk_damaged_) return;
   CreateSealComputations(chunk_row_count_);
   for (const std::shared_ptr<SealComputation>& computation : seal_computations_) {
-    const bool is_bulk = computation->AddReadyLayers(layer + 1) <= kMaxBulkSealLayerCount;
+    const bool is_urgent = computation->AddReadyLayers(layer + 1) > kMaxBulkSealLayerCount;
     cache_.GetStepRunner().RunSteps([computation] { return computation->RunStep(); }, nullptr,
-                                    is_bulk);
+                                    [is_urgent] { return is_urgent; });
   }
 }
 

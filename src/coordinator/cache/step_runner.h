@@ -17,11 +17,12 @@ class StepRunner {
   ~StepRunner() { tasks_.CancelTasks(kLane); }
 
   // Calls `run_step` on any thread, once for each task, until it returns false. `on_done`, if it
-  // is set, follows on the loop. Neither runs after this object is destroyed. `is_bulk` is that of
-  // the tasks.
+  // is set, follows on the loop. Neither runs after this object is destroyed. `is_urgent`, if it is
+  // set, runs on the loop before each step. Other steps are bulk tasks.
   void RunSteps(std::function<bool()> run_step, std::function<void()> on_done,
-                bool is_bulk = true) {
-    SubmitStep(std::make_shared<Job>(Job{std::move(run_step), std::move(on_done), is_bulk}));
+                std::function<bool()> is_urgent = nullptr) {
+    SubmitStep(
+        std::make_shared<Job>(Job{std::move(run_step), std::move(on_done), std::move(is_urgent)}));
   }
 
  private:
@@ -30,14 +31,15 @@ class StepRunner {
   struct Job {
     std::function<bool()> run_step;
     std::function<void()> on_done;
-    bool is_bulk = true;
+    std::function<bool()> is_urgent;
     bool has_next_step = true;
   };
 
   void SubmitStep(const std::shared_ptr<Job>& job) {
     tasks_.SubmitTask(
         {.lane = kLane,
-         .is_bulk = job->is_bulk,
+         .is_bulk = !job->is_urgent || !job->is_urgent(),
+         .is_yielding = true,
          .work = [job](size_t /*thread_index*/) { job->has_next_step = job->run_step(); },
          .on_done =
              [this, job] {
