@@ -65,6 +65,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 ## The attention cache
 
 - [coded-attention](coded-attention.md): coded, resident or replicated attention
+- [long-contexts](long-contexts.md): 25 sessions of 4,000 tokens on a station, and the priority of attention
 - [narrow-attention](narrow-attention.md): the arithmetic and the kernels of 5-bit keys and 4-bit values
 - [cache-shares](cache-shares.md): storing and checking coded blocks
 - [block-sketches](block-sketches.md): the memory of sketches and of the LM head

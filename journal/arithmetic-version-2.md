@@ -49,6 +49,26 @@ The means differ by 13, with a standard error of 8, so these imports do not sett
 My first retrieval test only asked the question. SmolLM2-360M-Instruct then got 21 of 96 right with 8 bits and 19 with the narrow cache, which left little to lose, and 1.7B got 76 and 73.
 The answer now begins with the statement, up to its value.
 
+### Retrieval over several imports
+
+`accuracy_benchmark likelihood` scores the right value's probability, which is finer than a count. Each seed below has other random signs, in the importer and in the values' rotation,
+and four chats of its own, or 96 facts. Its three imports share those, and the last two have the same weights. Standard errors are over the seeds. This took 127 CPU minutes.
+
+| Model | Seeds | Figure | Version 1 | Version 2, 8-bit cache | Narrow cache | Version 2 less version 1 | Narrow less 8-bit |
+|---|---|---|---|---|---|---|---|
+| 1.7B | 5 | Probability, % | 87.8 | 86.5 | 85.4 | -1.3 ± 0.5 | -1.1 ± 0.3 |
+| | | Log probability | -0.225 | -0.256 | -0.288 | -0.031 ± 0.028 | -0.031 ± 0.015 |
+| 360M | 8 | Probability, % | 15.1 | 14.9 | 13.9 | -0.1 ± 1.3 | -1.0 ± 0.5 |
+| | | Log probability | -4.26 | -4.19 | -4.34 | +0.07 ± 0.21 | -0.15 ± 0.03 |
+
+For 1.7B, the seeds gave 86.2, 85.3, 90.7, 91.0 and 85.6 with version 1; 86.4, 83.5, 88.8, 88.4 and 85.2 with version 2; and 84.9, 82.6, 87.0, 87.3 and 85.2 with the narrow cache.
+
+- **The narrow cache costs about one point,** in both models. The counts above hid that, and I had expected noise. Both steps together are -2.4 ± 0.7 points, which agrees with 403 against 416 of 480.
+- By estimate, a better step would remove only a tenth of the digits' squared error, because the maximum of 64 values is already near the best clipping point. The float simulation of
+  [narrow-attention](narrow-attention.md) points to 6-bit keys, which halve the divergence and still fit in memory. They need new tiles, kernels and shares, and were not built. The default is unchanged.
+- **Version 2's weights probably cost 1.7B another point,** at 2.6 standard errors of five seeds. 360M shows nothing, within its larger error. I did not find the cause. The candidates are the values' rotation and
+  the blocks of the down input. The importer can drop either without a new format, so the next step is the same series without each.
+
 ## Rows that take the whole-row step
 
 | Model | Rows, over all layers | With the whole-row step |
