@@ -92,6 +92,25 @@ TEST_F(EnginePriorityTest, ManyAnswersOfOneUserTakeTurnsBesideAnotherUser) {
   ExpectReferenceAnswers();
 }
 
+TEST_F(EnginePriorityTest, PromptsAndAnswersOfOneUserGetFewRowsOnAllOwners) {
+  StartStation();
+  for (int index = 0; index < 63; ++index)
+    StartJob(index % 3, std::to_string(index), MakePrompt(index, index < 24 ? 2 : 60), 40, "heavy");
+  StartJob(0, "question", MakePrompt(99, 2), 40, "light");
+  const auto count_rows = [&] {
+    return SumCounter(&GeneratorCounters::prefilled_tokens) +
+           SumCounter(&GeneratorCounters::generated_tokens);
+  };
+  WaitForTokens("question", 10);
+  const uint64_t earlier_count = count_rows();
+  WaitForTokens("question", 40);
+  // A pass of prompts can be shorter than one of answers.
+  EXPECT_LE((count_rows() - earlier_count) / 30,
+            kEngineCount * (kLimitedAnswerCount + 2 * kLimitedPromptRowCount));
+  RecordProperty("rows_per_token", (count_rows() - earlier_count) / 30);
+  ExpectReferenceAnswers();
+}
+
 TEST(UserSharesTest, LimitNeedsALightUserAndPutsItsPromptFirst) {
   const std::vector<SessionShare> sessions = {{1}, {1}, {2}};
   std::vector<uint32_t> scopes(kMaxUnlimitedSessionCount + 1, 1);

@@ -28,6 +28,7 @@ void LimitUserShares(std::span<const SessionShare> sessions,
 
   if (std::ranges::all_of(plan.prompts, is_limited)) {
     plan.prompt_limits.row_count = std::min(plan.prompt_limits.row_count, kLimitedPromptRowCount);
+    plan.prompt_limits.busy_peer_row_count = 0;
   } else {
     std::erase_if(plan.prompts, is_limited);
   }
