@@ -103,6 +103,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [token-masks](token-masks.md): enforcing JSON schemas
 - [permissive-masks](permissive-masks.md): masks that forbid no valid value, the check of the finished value, and limits of work
 - [structured-output](structured-output.md): replacing the masks with an outline, an opening and a validation
+- [background-work](background-work.md): batches in the store, one priority in the engine, and a limit on one user's rows
 - [responses-and-messages](responses-and-messages.md): two more APIs over the one request path
 - [calculations](calculations.md): exact results beside the equations of an answer, and what is skipped
 - [tool-calls](tool-calls.md): tool calls and reasoning
