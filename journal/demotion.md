@@ -50,7 +50,7 @@ busy as gigabit links with `13b`. The usual token gap is 0.6 to 1.5 s. Each faul
 - **A port that delays frames by 0.6 s got an answer back** after the hold time, and that answer waited up to 3.7 s: two round trips passed before its first round opened. Pings show such a delay while
   the coordinator is idle, so they now prevent its reinstatement. They do not start a demotion, because a prompt's shares can delay them on a healthy link.
 - **A lost commit let an owner outrun its standby.** Its reads had recovered while the commit waited for its timeout of 2 s. The balancer then moved an answer, which recomputed 49 positions: a gap of 3.6 s. A commit in flight now counts as a delay too.
-- **A slow port had no reference** while the peers were idle, or had only answers beside its prompt. Delayed pings now decide those cases. The second is the likely cause of one gap of 8.6 s on an overloaded machine, which was not reproduced.
+- **A slow port had no reference** while the peers were idle, or had only answers beside its prompt. Delayed pings now decide those cases. I expected that to remove [a rare long gap](#the-13b-model) too, but it did not.
 - **A coordinator that ended an outage of the store demoted the survivor,** whose next read was up to 0.5 s away. A peer is now no reference for the replica's lag during its first 0.7 s.
 
 ## The cost
@@ -76,6 +76,34 @@ scripts/benchmark --model small --preset small --tokens 40 --prompt-scale 0.01 -
 A slow port now costs what a kill does. A paused etcd still costs 1 to 2.6 s more at p99, which is about the tolerance for a disk stall. A kill added 0.3 s more than in 0f04fac in all three runs; the builds
 differ in much else, and the cause was not examined. Neither `13b` nor long prompts were measured. A reinstated coordinator that has only a prompt has no peer to compare with while the others only decode,
 which may be why one first token on a slow port took 8.6 s.
+
+## The 13B model
+
+Each figure is one run on an otherwise idle 32-core AMD EPYC virtual machine, with two liars, and the two columns are different hosts. The second also ran four stations of `tiny` on its other cores.
+The answers of the first column equalled the reference; those of the others were not compared. The prompts have 15% of the main job's length, so a takeover fetches less than at peak.
+
+```sh
+scripts/benchmark --model /tmp/13b --seed 7301 --stalls per-second --tokens 56 --prompt-scale 0.15 \
+  --variant "--link-mbit-per-s 1000 --switch-cores 0" --measures leader-loss
+```
+
+| Added to the gap; p99 completion time, s | 13993944 | 8bf5a2f8 | 0f04fac, beside 8bf5a2f8 |
+|---|---|---|---|
+| `leader-loss` | 1.15; 59.5 | 1.11; 53.0 | 1.40; 62.6 |
+| `paused-store` | 3.19; 62.2 | 2.24; 57.2 | |
+| `one-way-link` | | 2.41; 54.7 | |
+| `slow-port` | 2.24; 64.8 | | |
+| `slow-leader` | **3.80**; 59.4 | **4.77**; 55.7 | 1.89; 59.8 |
+
+- **A paused etcd** was demoted 2.2 s after the fault, because the first unanswered read started 0.5 s late. A replica now reads every 150 ms while requests are active. That and the next change were not measured apart.
+- **A leader that runs for 6% of the time misses the limit of 3 s, and is worse than in 0f04fac.** About a third of the answers wait, probably those that it streams. Its heartbeats ceased for over a second in both runs.
+  I guessed that its engine starved its control loop until the move, and made a demoted owner stop its answer passes. **That gained nothing here:** in the second run its answers moved after
+  a second of silence, but it demoted itself only 4 s later. What takes its CPU time meanwhile is not known; the polling engine, the self-check and etcd share its core.
+- **In five of six runs a sick leader cost more at p99 than a killed one,** by 1.7 to 5.3 s. A kill closes its connections at once, whereas a lag must first exceed its tolerance.
+
+On `tiny`, with 25 streams and links of 100 Mbit/s, 8bf5a2f8 had gaps of at most 3.8 s under 25 kinds of loss, cut links, slow ports and paused members. Three further runs of a leader's port at a tenth
+of its rate had gaps of 1.7, **7.7 and 23.1 s**. The cause is open. In the one logged case, of 8.6 s, a single answer had just returned to the reinstated coordinator, which then neither computed a token nor was demoted.
+Of 3,000 simulator seeds from 5,001,000,000, one has a gap of 3.7 s, of which 1.7 s follow the move from an owner whose store member is paused.
 
 ## An independent test
 
