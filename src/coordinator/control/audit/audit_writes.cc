@@ -84,7 +84,8 @@ void AuditTransaction::SignReport(const RequestRecord& request, AuditReport& rep
 
 void AuditTransaction::AddCorrection(RequestRecord& request,
                                      const std::optional<AuditReport>& agreed_report) {
-  if (request.state == RequestState::kCancelled ||
+  // The runner of a batch repeats the line instead.
+  if (request.state == RequestState::kCancelled || !request.spec.batch_id.empty() ||
       request.audit.correction_depth >= kMaxCorrectionDepth) {
     return;
   }
@@ -97,7 +98,6 @@ void AuditTransaction::AddCorrection(RequestRecord& request,
                                      .is_required = request.audit.is_required,
                                      .correction_depth = request.audit.correction_depth + 1}};
   correction.spec.is_bound_to_connection = false;
-  correction.spec.batch_id.clear();  // The end of the batch would cancel it.
   if (agreed_report && agreed_report->finding == AuditReport::Finding::kWrongPrompt) {
     if (agreed_report->tokenized.prompt.empty()) return;
     correction.spec.prompt = agreed_report->tokenized.prompt;
@@ -129,8 +129,7 @@ store::Transaction AuditTransaction::Finish() && {
 Result<AuditRecord> MakeInitialAudit(const RequestLogOptions& options, RequestSpec& spec) {
   const station::AuditMode mode =
       spec.requires_audit ? station::AuditMode::kRequired : options.audit.mode;
-  const bool is_required = mode == station::AuditMode::kRequired;
-  if (is_required && options.coordinator_count < 2) {
+  if (mode == station::AuditMode::kRequired && options.coordinator_count < 2) {
     return MakeError(StatusCode::kInvalidArgument,
                      "'require_audit' needs a station of at least 2 coordinators, but this has 1");
   }
@@ -138,6 +137,8 @@ Result<AuditRecord> MakeInitialAudit(const RequestLogOptions& options, RequestSp
     spec.source = nullptr;
     return AuditRecord();
   }
+  // A batch's output file never changes, so it gets only answers that have passed.
+  const bool is_required = mode == station::AuditMode::kRequired || !spec.batch_id.empty();
   if (is_required) spec.min_cluster_version = std::max(spec.min_cluster_version, kClusterVersion5);
   return AuditRecord{.state = AuditState::kPending, .is_required = is_required};
 }

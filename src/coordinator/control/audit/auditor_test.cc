@@ -367,6 +367,51 @@ TEST_F(AuditorTest, WithheldAnswerCanBeCancelledAndIsRefusedWithoutAuditors) {
   EXPECT_THAT(stream.tokens, IsEmpty());
 }
 
+TEST_F(AuditorTest, BatchLineIsWithheldUntilItsAuditAndGetsNoCorrection) {
+  StartAuditingStation();
+  RequestSpec spec = MakeSpec(20);
+  spec.is_background = true;
+  spec.batch_id = "batch";
+  for (FakeEngine& engine : engines_) engine.is_stuck = true;
+  const std::string id = SubmitRequest(0, spec);
+  const Stream& stream = OpenStream(0, id);
+  RunFor(100);
+  EXPECT_FALSE(stream.outcome);
+  EXPECT_THAT(ReadRecord(id).answer, IsEmpty());
+  for (FakeEngine& engine : engines_) engine.is_stuck = false;
+  EXPECT_EQ(AwaitAudit(id).GetAuditState(), AuditState::kPassed);
+  ExpectFullAnswer(stream, spec);
+
+  for (FakeEngine& engine : engines_) engine.wrong_answer_index = 5;
+  const RequestRecord failed = AwaitAudit(SubmitRequest(0, spec));
+  EXPECT_EQ(failed.GetAuditState(), AuditState::kFailed);
+  EXPECT_LE(failed.answer.size(), 5);
+  EXPECT_THAT(failed.audit.correction_id, IsEmpty());
+}
+
+TEST_F(AuditorTest, FullBacklogRejectsItsLargestUserAndLosesNoAudit) {
+  options_.max_retained_requests = 10;
+  StartAuditingStation();
+  for (FakeEngine& engine : engines_) engine.is_stuck = true;
+  std::vector<std::string> ids;
+  const auto complete_request = [&](const std::string& user) {
+    ids.push_back(SubmitRequest(0, MakeSpec(1, user)));
+    RunFor(1);
+    GetLog(0).RecordDelivery(ids.back());
+  };
+  for (int count = 0; count < 10; ++count) complete_request("ana");
+  EXPECT_EQ(AwaitReply(StartSubmission(0, MakeSpec(1, "ana"))).GetStatus().GetCode(),
+            StatusCode::kResourceExhausted);
+  for (int count = 0; count < 3; ++count) complete_request("ben");
+  RunFor(70);
+  for (const std::string& id : ids) ASSERT_TRUE(GetRequest(0, id).IsOk());
+
+  for (FakeEngine& engine : engines_) engine.is_stuck = false;
+  RunFor(70);
+  EXPECT_EQ(GetLog(0).GetStationStatus().retained_request_count, 10);
+  EXPECT_TRUE(AwaitReply(StartSubmission(0, MakeSpec(1, "ana"))).IsOk());
+}
+
 TEST_F(AuditorTest, SoleCoordinatorSkipsAuditsAndRejectsARequiredOne) {
   options_.audit.mode = station::AuditMode::kIdle;
   StartStation(1);

@@ -1,6 +1,8 @@
 #include "coordinator/control/log/queue_limits.h"
 
 #include <algorithm>
+#include <set>
+#include <string_view>
 #include <vector>
 
 #include "coordinator/control/scheduling/owner_loads.h"
@@ -64,12 +66,42 @@ uint64_t EstimateRemainingBytes(const RequestRecord& request) {
          (sizeof(TokenId) + parameters.GetLogprobCount() * sizeof(sampling::TokenLogprob));
 }
 
+// No size limit deletes a request whose audit is pending, so the backlog must fit those limits by
+// itself. A rejection also creates the idle time that the audits need.
+Status CheckAuditBacklog(const RequestLogOptions& options, const StationState& state,
+                         const RequestRecord& request) {
+  if (request.audit.state != AuditState::kPending) return {};
+  const StationState::RequestOrder& backlog = state.GetPendingAudits();
+  uint64_t total_bytes = 0;
+  for (const auto& [order, entry] : backlog) total_bytes += entry->stored_bytes;
+  if (backlog.size() < options.max_retained_requests && total_bytes < options.max_retained_bytes)
+    return {};
+  std::set<std::string_view> users = {request.spec.user};
+  size_t user_request_count = 0;
+  uint64_t user_bytes = 0;
+  for (const auto& [order, entry] : backlog) {
+    users.insert(entry->record->spec.user);
+    if (entry->record->spec.user != request.spec.user) continue;
+    ++user_request_count;
+    user_bytes += entry->stored_bytes;
+  }
+  if (user_request_count * users.size() < options.max_retained_requests &&
+      user_bytes * users.size() < options.max_retained_bytes) {
+    return {};
+  }
+  return MakeError(StatusCode::kResourceExhausted,
+                   "the audit backlog is full, and {} of its {} requests are this user's. Audits "
+                   "run while the station is idle; retry later",
+                   user_request_count, backlog.size());
+}
+
 }  // namespace
 
 Status CheckQueueLimits(const RequestLogOptions& options, const StationState& state,
                         std::span<const CoordinatorView> views, const ReaderTracker& readers,
                         const PendingSubmissions& pending_submissions,
                         const RequestRecord& request) {
+  CODEDLM_RETURN_IF_ERROR(CheckAuditBacklog(options, state, request));
   std::vector<const RequestRecord*> requests = ListWaitingRequests(state, pending_submissions);
   requests.push_back(&request);
   EraseAssignableRequests(options, state, views, readers, requests);

@@ -16,7 +16,7 @@ using PendingSubmissions = std::map<std::string, std::shared_ptr<const RequestRe
 
 // Both return kResourceExhausted if the station has no room for `request`.
 
-// Checks max_queued_requests and max_queued_requests_per_user.
+// Checks max_queued_requests, max_queued_requests_per_user and the backlog of audits.
 Status CheckQueueLimits(const RequestLogOptions& options, const StationState& state,
                         std::span<const CoordinatorView> views, const ReaderTracker& readers,
                         const PendingSubmissions& pending_submissions,

@@ -83,7 +83,8 @@ std::vector<const RequestEntry*> ListExpiredRequests(const StationState& state,
       const bool is_evictable = is_over_quota && age >= kMinRetentionPeriod &&
                                 last_excess_order != nullptr && order <= *last_excess_order;
       if (age < options.retention_period && !is_evictable) break;
-      if (age < options.retention_period && entry->AwaitsDelivery()) continue;
+      if (age < options.retention_period && (entry->AwaitsDelivery() || entry->HasPendingAudit()))
+        continue;
       if (!HasReportedReader(*entry, views)) entries.push_back(entry);
       --request_count;
       bytes -= entry->stored_bytes;
