@@ -66,6 +66,13 @@ Result<coordinator::RequestRecord> ReadReceiptRequest(const Json& object) {
   return request;
 }
 
+// No signature covers a certificate's PEM text, so only one form of it is valid.
+Result<station::CertificateChain> ParseReceiptCertificate(const std::string& text) {
+  CODEDLM_ASSIGN_OR_RETURN(station::CertificateChain chain, station::ParseCertificates(text));
+  if (station::FormatCertificate(*chain.front()) == text) return chain;
+  return MakeError(StatusCode::kCorruption, "the PEM text of a certificate was changed");
+}
+
 }  // namespace
 
 std::optional<ApiError> FindReceiptError(const coordinator::RequestRecord& request) {
@@ -135,10 +142,12 @@ Result<Receipt> ParseReceipt(const Json& object) {
 }
 
 Result<std::vector<uint32_t>> VerifyReceiptSignatures(const Receipt& receipt) {
-  CODEDLM_ASSIGN_OR_RETURN(const auto authority, station::ParseCertificates(receipt.authority));
+  CODEDLM_ASSIGN_OR_RETURN(const auto authority, ParseReceiptCertificate(receipt.authority));
+  if (!station::IsSignedBy(*authority.front(), *authority.front()))
+    return MakeError(StatusCode::kCorruption, "'authority' does not match its own signature");
   std::set<uint32_t> ids;
   for (const auto& [signer, signature] : receipt.signatures) {
-    CODEDLM_ASSIGN_OR_RETURN(const auto chain, station::ParseCertificates(signer.certificate));
+    CODEDLM_ASSIGN_OR_RETURN(const auto chain, ParseReceiptCertificate(signer.certificate));
     X509& certificate = *chain.front();
     const auto identity = net::ReadPeerIdentity(certificate, net::NodeRole::kCoordinator);
     if (!identity || !station::IsSignedBy(certificate, *authority.front())) {

@@ -8,7 +8,7 @@ set(libraries
   codedlm_api codedlm_boards codedlm_client codedlm_coding codedlm_cooperative
   codedlm_coordinator_node codedlm_device codedlm_import codedlm_launcher codedlm_admin
   codedlm_model codedlm_net codedlm_proxy codedlm_reference_stream codedlm_request codedlm_sizing
-  codedlm_station codedlm_text)
+  codedlm_schema codedlm_station codedlm_text)
 target_link_libraries(codedlm PRIVATE ${libraries} CLI11::CLI11)
 codedlm_stamp_program(codedlm)
 codedlm_check_includes(codedlm DEPENDS ${libraries})

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <array>
 #include <memory>
 
 #include "api/receipt.h"
@@ -7,6 +8,7 @@
 #include "cli/command.h"
 #include "model/model_text.h"
 #include "model/reference_generator.h"
+#include "schema/exact_json.h"
 #include "station/certificates.h"
 
 namespace codedlm::cli {
@@ -18,6 +20,53 @@ struct VerifyOptions {
   std::filesystem::path ca_file;
   size_t thread_count = GetAvailableCpuCount();
 };
+
+// What a chat template writes directly before and after each question, without outer whitespace.
+struct QuestionDelimiters {
+  std::string opening;
+  std::string closing;
+};
+
+// Keeps what the first, a middle and the last question of a chat have in common.
+Result<QuestionDelimiters> FindQuestionDelimiters(const text::TextCodec& codec) {
+  const std::string marker = "Marker7391";
+  const text::ChatMessage question{.role = "user", .content = marker};
+  const text::ChatMessage answer{.role = "assistant", .content = "Answer"};
+  const std::array messages = {question, answer, question, answer, question};
+  CODEDLM_ASSIGN_OR_RETURN(const std::vector<TokenId> tokens, codec.EncodeChat(messages));
+  std::string prompt;
+  for (const TokenId token : tokens) prompt += codec.GetTokenSpelling(token);
+  std::optional<QuestionDelimiters> common;
+  for (size_t index = prompt.find(marker); index != std::string::npos;
+       index = prompt.find(marker, index + 1)) {
+    const std::string before = CLI::detail::trim_copy(prompt.substr(0, index));
+    const std::string after = CLI::detail::trim_copy(prompt.substr(index + marker.size()));
+    if (!common) common = {before, after};
+    while (!before.ends_with(common->opening)) common->opening.erase(0, 1);
+    while (!after.starts_with(common->closing)) common->closing.pop_back();
+  }
+  return common.value_or(QuestionDelimiters());
+}
+
+// The page puts attachments and library passages, which end with a line break, before a question.
+bool IsLastQuestion(const std::string& prompt, const std::string& question,
+                    const QuestionDelimiters& delimiters, bool may_follow_documents) {
+  std::string text = CLI::detail::trim_copy(prompt.substr(0, prompt.rfind(delimiters.closing)));
+  if (question.empty() || !text.ends_with(question)) return false;
+  text.resize(text.size() - question.size());
+  return (may_follow_documents && text.ends_with('\n')) ||
+         CLI::detail::trim_copy(text).ends_with(delimiters.opening);
+}
+
+// An export repeats these members of a receipt, or has null for them.
+Status CheckRepeatedMembers(const Json& request, const Json& receipt) {
+  for (const char* name : {"id", "model_digest", "request", "token_ids"}) {
+    const Json& value = GetMember(request, name);
+    if (!value.is_null() && value != GetMember(receipt, name))
+      return MakeError(StatusCode::kCorruption, "its '{}' differs from that of its receipt", name);
+  }
+  return {};
+}
 
 class ReceiptVerifier {
  public:
@@ -51,7 +100,7 @@ class ReceiptVerifier {
   }
 
   // For a turn of the chat page's export.
-  Status VerifyTurn(const Json& turn) {
+  Status VerifyTurn(const Json& turn, bool has_documents) {
     const Json& requests = GetMember(turn, "requests");
     if (!requests.is_array() || requests.empty())
       return MakeError(StatusCode::kInvalidArgument, "it has no request");
@@ -63,6 +112,7 @@ class ReceiptVerifier {
                          AbbreviateJson(GetMember(request, "id")));
       }
       CODEDLM_RETURN_IF_ERROR(VerifyReceipt(receipt));
+      CODEDLM_RETURN_IF_ERROR(CheckRepeatedMembers(request, receipt));
     }
     for (const auto& [name, receipt_name] :
          {std::pair("answer", "text"), std::pair("reasoning", "reasoning_content")}) {
@@ -70,7 +120,8 @@ class ReceiptVerifier {
         return MakeError(StatusCode::kCorruption, "its '{}' differs from that of its receipts",
                          name);
     }
-    return CheckQuestion(GetMember(turn, "question"), requests[0]["receipt"]["prompt"]);
+    return CheckQuestion(GetMember(turn, "question"), requests[0]["receipt"]["prompt"],
+                         has_documents);
   }
 
   static std::string GetAuthorityFingerprint(const X509& authority) {
@@ -115,17 +166,18 @@ class ReceiptVerifier {
   }
 
   // A template may trim the question, and a tokenizer may normalize it.
-  Status CheckQuestion(const Json& question, const std::string& prompt) const {
+  Status CheckQuestion(const Json& question, const std::string& prompt, bool has_documents) const {
     if (!question.is_string()) return MakeError(StatusCode::kInvalidArgument, "it has no question");
     const std::string text = CLI::detail::trim_copy(question.get<std::string>());
     std::string normalized_text;
     if (const auto tokens = served_.codec.EncodePrompt(text); tokens.IsOk()) {
       for (const TokenId token : *tokens) normalized_text += served_.codec.GetTokenBytes(token);
     }
+    CODEDLM_ASSIGN_OR_RETURN(const auto delimiters, FindQuestionDelimiters(served_.codec));
     for (const std::string& form : {text, CLI::detail::trim_copy(normalized_text)}) {
-      if (!form.empty() && prompt.find(form) != std::string::npos) return {};
+      if (IsLastQuestion(prompt, form, delimiters, has_documents)) return {};
     }
-    return MakeError(StatusCode::kCorruption, "its 'question' is not in the prompt of its receipt");
+    return MakeError(StatusCode::kCorruption, "its 'question' differs from that of its receipt");
   }
 
   const model::Model& model_;
@@ -140,8 +192,10 @@ Status VerifyExport(const Json& turns, ReceiptVerifier& verifier) {
   if (!turns.is_array() || turns.empty())
     return MakeError(StatusCode::kInvalidArgument, "the export has no turns");
   size_t failure_count = 0;
+  bool has_documents = false;  // A later question can carry the attachments of an earlier one.
   for (size_t index = 0; index < turns.size(); ++index) {
-    const Status status = verifier.VerifyTurn(turns[index]);
+    has_documents |= turns[index].contains("attachments") || turns[index].contains("passages");
+    const Status status = verifier.VerifyTurn(turns[index], has_documents);
     if (status.IsOk()) continue;
     fmt::print("turn {} is not verified: {}\n", index + 1, status.GetMessage());
     ++failure_count;
@@ -150,9 +204,21 @@ Status VerifyExport(const Json& turns, ReceiptVerifier& verifier) {
   return MakeError(StatusCode::kCorruption, "{} of {} turns failed", failure_count, turns.size());
 }
 
+// A reader of the file may see the first value of a repeated name, whereas the parser keeps the
+// last.
+Status CheckUniqueNames(std::string_view text) {
+  schema::MemberInfo members;
+  if (!schema::ParseExactJson(text, schema::kMaxAnswerDepth, &members))
+    return MakeError(StatusCode::kInvalidArgument, "it is not exactly one JSON value");
+  if (!members.repeated_name) return {};
+  return MakeError(StatusCode::kCorruption, "an object repeats the name {}",
+                   AbbreviateJson(*members.repeated_name));
+}
+
 Status VerifyFile(const VerifyOptions& options) {
   CODEDLM_ASSIGN_OR_RETURN(const Bytes bytes, ReadFile(options.file));
   CODEDLM_ASSIGN_OR_RETURN(const Json root, ParseJsonObject(ViewText(bytes)));
+  CODEDLM_RETURN_IF_ERROR(CheckUniqueNames(ViewText(bytes)));
   const bool is_export = GetMember(root, "format") == "codedlm-chat";
   if (!is_export && GetMember(root, "object") != "receipt") {
     return MakeError(StatusCode::kInvalidArgument,

@@ -1,5 +1,7 @@
 """Audits on real processes: receipts, and coordinators that miscompute."""
 
+import json
+import ssl
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -75,8 +77,9 @@ def test_receipt_is_verified_offline(shared_station, receipt, tiny_model, other_
 
 def test_every_edit_of_a_receipt_is_rejected(receipt, tiny_model, tmp_path):
     edits = [{name: value + "0"} for name, value in receipt.items() if isinstance(value, str)]
-    edits.remove({"authority": receipt["authority"] + "0"})  # Text after a PEM block is a comment.
+    authority = ssl.PEM_cert_to_DER_cert(receipt["authority"])
     edits += [
+        {"authority": ssl.DER_cert_to_PEM_cert(authority.replace(b"codedlm", b"another"))},
         {"token_ids": [receipt["token_ids"][0] ^ 1, *receipt["token_ids"][1:]]},
         {"token_ids": receipt["token_ids"][:-1]},
         {"request": receipt["request"] | {"temperature": 0}},
@@ -89,6 +92,8 @@ def test_every_edit_of_a_receipt_is_rejected(receipt, tiny_model, tmp_path):
     for edit in edits:
         result = run_verify(receipt | edit, tiny_model, tmp_path)
         assert (result.returncode, "is not verified" in result.stderr) == (1, True), edit
+    text = '{"text": "Spray 50 L", ' + json.dumps(receipt).removeprefix("{")
+    assert 'repeats the name "text"' in run_verify(text, tiny_model, tmp_path).stderr
 
 
 def test_required_audit_precedes_the_tokens(shared_station, tiny_model):

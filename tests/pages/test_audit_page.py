@@ -29,7 +29,7 @@ def test_failed_answer_is_shown_beside_the_right_one_with_its_receipt(
     replica = station.replicas[1]
     open_page(page, replica)
     fix_answer_length(page, 200)
-    complete_turn(page, "Hello")
+    complete_turn(page, "Never spray at noon")
     expect(page.locator(".audit")).to_have_text("Audit pending")
     wrong_answer = page.locator(".answer-text").inner_text()
     unaudited_export = download_json(page, "Export")
@@ -47,9 +47,13 @@ def test_failed_answer_is_shown_beside_the_right_one_with_its_receipt(
     export = download_json(page, "Export")
     assert run_verify(receipt, tiny_model, tmp_path).returncode == 0
     assert run_verify(export, tiny_model, tmp_path).returncode == 0
+    [request] = export["turns"][0]["requests"]
     for edit, cause in [
         ({"answer": wrong_answer}, "'answer' differs"),
-        ({"question": "Goodbye"}, "'question' is not in the prompt"),
+        ({"question": "Goodbye"}, "'question' differs"),
+        ({"question": "spray at noon"}, "'question' differs"),
+        ({"question": "Never spray"}, "'question' differs"),
+        ({"requests": [request | {"token_ids": [1]}]}, "'token_ids' differs"),
         (unaudited_export["turns"][0], "has no receipt"),
     ]:
         result = run_verify(export | {"turns": [export["turns"][0] | edit]}, tiny_model, tmp_path)

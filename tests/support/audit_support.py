@@ -9,7 +9,7 @@ from load_tool.station import get_binary_path
 
 def run_verify(document, model, directory, *arguments):
     path = directory / "receipt.json"
-    path.write_text(json.dumps(document))
+    path.write_text(document if isinstance(document, str) else json.dumps(document))
     command = [get_binary_path(), "verify", path, "--model", model, *arguments]
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
