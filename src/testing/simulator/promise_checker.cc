@@ -186,6 +186,8 @@ void PromiseChecker::CheckGeneratedToken(uint32_t coordinator_id,
   JobHistory& job = jobs_.at({coordinator_id, token.request_id});
   const ExpectedRequest& expected = requests_[job.request_index].expected;
   requests_[job.request_index].is_waiting_for_turn = false;
+  if (token.answer_index == 0)
+    CheckCacheIsolation(job.request_index, token.cached_prompt_token_count);
   if (has_miscomputation_) return;
   if (token.answer_index >= expected.answer.size() ||
       token.token != expected.answer[token.answer_index]) {
@@ -196,8 +198,6 @@ void PromiseChecker::CheckGeneratedToken(uint32_t coordinator_id,
                                       "quorum of correct shares of the reference's input",
                                       coordinator_id, token.answer_index, job.request_index));
   }
-  if (token.answer_index == 0)
-    CheckCacheIsolation(job.request_index, token.cached_prompt_token_count);
   const Duration gap = scheduler_.GetTime() - job.token_time.value_or(scheduler_.GetTime());
   job.token_time = scheduler_.GetTime();
   if (profile_ == Profile::kDeviceFaults && gap > kMaxTokenGap) {
