@@ -384,6 +384,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 
 ## Clients, the proxy and the pages
 
+- [calculation-notes-freeze-page](calculation-notes-freeze-page.md): A long unit froze the chat page, and two correct equations got a note
 - [ask-alters-question](ask-alters-question.md): `ask` changed a question that starts and ends with a bracket
 - [ask-ignores-write-error](ask-ignores-write-error.md): `ask` reported a cut output as complete
 - [ask-interrupt-leaves-request-running](ask-interrupt-leaves-request-running.md): Ctrl-C before the acknowledgement left the request of `ask` running
@@ -424,6 +425,9 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 
 ## Memory damage and evidence
 
+- [batch-output-precedes-audit](batch-output-precedes-audit.md): A batch's output file kept answers that then failed their audit
+- [size-limit-deletes-pending-audit](size-limit-deletes-pending-audit.md): A size limit could delete a request before its audit
+- [verify-accepts-shortened-question](verify-accepts-shortened-question.md): `codedlm verify` accepted an export whose question was shortened
 - [activation-bit-flip-changes-tokens](activation-bit-flip-changes-tokens.md): One flipped bit in a waiting pass changed the answer, and the wrong block stayed in the cache
 - [damaged-evidence-is-downloaded](damaged-evidence-is-downloaded.md): A damaged evidence file was downloaded although two intact copies existed
 - [evidence-list-hides-exclusions](evidence-list-hides-exclusions.md): `evidence list` said that nobody was excluded while a liar was

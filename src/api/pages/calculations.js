@@ -47,7 +47,11 @@ function isSum({operator}) {
 function isSameSymbol(first, second) {
   const [short, long] = [first, second].sort((left, right) => left.length - right.length);
   if (long.length < 4 || short.startsWith("°")) return short === long;
-  return new RegExp(`^${[...short].join(".*")}`, "iu").test(long);
+  const [abbreviation, word] = [short.toLowerCase(), long.toLowerCase()];
+  // A word of four letters can be an abbreviation itself: "tsp" is not "tbsp".
+  if (word.length === 4) return word.startsWith(abbreviation);
+  let index = 0;
+  return word[0] === abbreviation[0] && [...abbreviation].every((letter) => (index = word.indexOf(letter, index) + 1) > 0);
 }
 
 // Returns the symbols of `left` times `right` to the power of `sign` that do not cancel.

@@ -90,18 +90,25 @@ class ExpressionParser {
 
 // Returns whether what precedes tokens[index] may be part of the calculation, as in "2 plus 3 * 4".
 function isContinuation(tokens, index) {
-  if (tokens[index - 1]?.type === "open") return isContinuation(tokens, index - 1);
+  while (tokens[index - 1]?.type === "open") --index;
   if (!tokens[index].hasGap && tokens[index - 1]?.type === "word") return true;
   const previous = tokens.slice(Math.max(index - 3, 0), index).findLast(({type}) => type !== "word");
   if (previous?.type === "other") return previous === tokens[index - 1];
   return Boolean(previous) && !["separator", "equals", "open"].includes(previous.type);
 }
 
+// Returns whether tokens[index] may be the number of a label, as in "Step 2 - 5 * 4".
+function isLabelNumber(tokens, index, equalsIndex) {
+  if (tokens[index - 1]?.type !== "word" || tokens[index + 1].type !== "minus") return false;
+  return tokens.slice(index + 2, equalsIndex).some(({type}) => OPERATOR_TYPES.includes(type));
+}
+
 function parseLeftSide(tokens, equalsIndex) {
   for (let index = Math.max(equalsIndex - MAX_EXPRESSION_TOKEN_COUNT, 0); index < equalsIndex; ++index) {
     const parser = new ExpressionParser(tokens, index);
     const node = parser.parseSum();
-    if (node && parser.index === equalsIndex) return node.digits || isContinuation(tokens, index) ? null : node;
+    if (!node || parser.index !== equalsIndex) continue;
+    return node.digits || isContinuation(tokens, index) || isLabelNumber(tokens, index, equalsIndex) ? null : node;
   }
   return null;
 }
