@@ -432,6 +432,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [damaged-evidence-is-downloaded](damaged-evidence-is-downloaded.md): A damaged evidence file was downloaded although two intact copies existed
 - [evidence-list-hides-exclusions](evidence-list-hides-exclusions.md): `evidence list` said that nobody was excluded while a liar was
 - [evidence-on-one-disk](evidence-on-one-disk.md): An exclusion outlived its only evidence file
+- [excluded-share-counts-on-probation](excluded-share-counts-on-probation.md): An excluded device's earlier share counted while others were on probation
 - [restarted-job-reads-damaged-prompt](restarted-job-reads-damaged-prompt.md): A job that restarted after an outage read its prompt from unverified memory
 - [share-bit-flip-excludes-honest-device](share-bit-flip-excludes-honest-device.md): One flipped bit in a received share got an honest device excluded
 - [stalls-hide-memory-damage](stalls-hide-memory-damage.md): A lack of CPU time hid a coordinator's memory damage, and failed three tests
@@ -467,6 +468,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [slow-devices-delay-token](slow-devices-delay-token.md): Two slow devices and a liar delayed one token beyond the simulator's limit
 - [slow-link-shard-download-collapses](slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
 - [stalled-requests-refuse-queue](stalled-requests-refuse-queue.md): Two stalled requests got the whole queue refused
+- [tie-blocks-reencoding](tie-blocks-reencoding.md): A coordinator without the store blocked a re-encoding
 
 ## Tests that were wrong
 

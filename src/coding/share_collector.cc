@@ -28,7 +28,7 @@ void PrefetchValues(const SharePiece& piece) {
 ShareVerdict ShareCollector::CollectPieces(const TileLayout& layout,
                                            std::span<const SharePiece> pieces,
                                            SlotMask excluded_slots, const ResultCheck& check,
-                                           CheckedResult& result) {
+                                           CheckedResult& result, uint32_t min_quorum_size) {
   const Code& code = decoder_.GetCode();
   Reset(layout);
   const auto is_counted = [&](const SharePiece& piece) {
@@ -58,9 +58,10 @@ ShareVerdict ShareCollector::CollectPieces(const TileLayout& layout,
     if (is_counted(piece) && !CompareDigests(piece, result))
       verdict.wrong_digest_slots |= MakeSlotMask(piece.slot);
   }
+  const uint32_t quorum_size = std::max(code.GetQuorumSize(excluded_slots), min_quorum_size);
   for (uint32_t tile = 0; tile < layout.GetTileCount(); ++tile) {
     const SlotMask slots = (result.share_slots[tile] | result.digest_slots[tile]) & ~excluded_slots;
-    if (CountSlots(slots) < code.GetQuorumSize(excluded_slots)) return verdict;
+    if (CountSlots(slots) < quorum_size) return verdict;
   }
   verdict.is_accepted = true;
   verdict.wrong_tiles = ListWrongTiles(result);

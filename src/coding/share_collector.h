@@ -60,9 +60,12 @@ class ShareCollector {
   //
   // Wrong shares are told from correct ones only among the slots that have sent every tile, so
   // after a failed check the caller asks all devices for all tiles.
+  //
+  // The pieces of `excluded_slots` are ignored. They lower the quorum, but not below
+  // `min_quorum_size`.
   ShareVerdict CollectPieces(const TileLayout& layout, std::span<const SharePiece> pieces,
                              SlotMask excluded_slots, const ResultCheck& check,
-                             CheckedResult& result);
+                             CheckedResult& result, uint32_t min_quorum_size = 0);
 
   // Decodes the tiles from result.previewed_tile_count to `end_tile` without any check. `pieces`
   // have k shares of each, and `result` has not been checked. Returns false, and clears `result`,

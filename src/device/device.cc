@@ -70,6 +70,7 @@ void Device::OnDisconnected(uint32_t coordinator_id) {
 
 void Device::HandlePing(uint32_t coordinator_id, const proto::Ping& ping) {
   connections_[coordinator_id].ping_sequence = ping.sequence();
+  connections_[coordinator_id].lacks_store = ping.lacks_store();
   SendStatus(coordinator_id);
   if (!ping.is_excluded() || std::exchange(connections_[coordinator_id].is_excluded, true)) return;
   spdlog::error("coordinator {} has excluded this device; see `codedlm evidence list`",
@@ -252,9 +253,12 @@ void Device::UpdateDownloadSources() {
 
 void Device::FollowMajorityStation() {
   if (!service_) return;
+  // Among equal counts, the spec with more coordinators that have the store wins.
   const auto count_coordinators = [&](const ServiceSpec& spec) {
-    return std::count_if(connections_.begin(), connections_.end(),
-                         [&](const Connection& connection) { return connection.spec == spec; });
+    return std::pair(std::ranges::count(connections_, std::optional(spec), &Connection::spec),
+                     std::ranges::count_if(connections_, [&](const Connection& connection) {
+                       return connection.spec == spec && !connection.lacks_store;
+                     }));
   };
   const ServiceSpec* majority = &service_->GetSpec();
   for (const Connection& connection : connections_) {

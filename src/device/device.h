@@ -42,6 +42,7 @@ class Device final : private TransportHandler {
     bool is_served = false;           // Whether `spec` is that of `service_`.
     uint64_t ping_sequence = 0;
     bool is_excluded = false;
+    bool lacks_store = false;
     Bytes share_parts;  // Of the block share that is being received.
   };
 

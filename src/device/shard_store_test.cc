@@ -99,6 +99,25 @@ TEST_F(ShardStoreTest, FollowsMajorityToAnotherModel) {
   EXPECT_EQ(device_.GetStorage().shard_files.size(), config.GetMatrixCount());
 }
 
+TEST_F(ShardStoreTest, CoordinatorWithTheStoreWinsATie) {
+  StartCoordinators(1);
+  ASSERT_TRUE(WaitForShards());
+  const coding::Code next_code = *coding::Code::Create(14, 5, 2);
+  StartCoordinator(1, model_, next_code);
+  scheduler_.RunFor(1s);
+  const auto send_ping = [&](uint32_t id, bool lacks_store) {
+    proto::CoordinatorMessage message;
+    message.mutable_ping()->set_lacks_store(lacks_store);
+    coordinators_[id]->SendMessage(kSlot, message);
+  };
+  for (const uint32_t id : {0, 1}) send_ping(id, true);
+  EXPECT_FALSE(WaitForShards(1, 1min));
+
+  send_ping(1, false);
+  ASSERT_TRUE(WaitForShards(1, 10s));
+  ExpectCorrectShares(model_, next_code, 1);
+}
+
 TEST_F(ShardStoreTest, ReprovisionsForAnotherCode) {
   StartCoordinators(1);
   ASSERT_TRUE(WaitForShards());

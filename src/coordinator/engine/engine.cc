@@ -109,6 +109,7 @@ void Engine::SetLagState(LagState state) {
     for (AnswerPipeline& answers : answers_) answers.pipeline.AbandonPass();
   }
   sessions_.SetCommitsDelayed(state.are_commits_delayed);
+  devices_.SetStoreMissing(state.lacks_store);
 }
 
 void Engine::SendWitnessRequest(uint64_t request_id, std::string record) {

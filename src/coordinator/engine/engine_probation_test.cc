@@ -71,6 +71,34 @@ TEST_F(EngineProbationTest, DeviceOnProbationIsAccusedAgainAndNeverRetested) {
   EXPECT_EQ(GetReport(3).tested_generation, std::nullopt);
 }
 
+TEST_F(EngineProbationTest, ShareThatArrivedBeforeAnExclusionDoesNotCount) {
+  for (uint32_t slot = 0; slot < 4; ++slot) GrantProbation(slot);
+  WaitForState(3, DeviceState::kProbation);
+  // Nine of the twelve ready devices receive the LM head round.
+  uint32_t first_dropped_slot = 11;
+  bool has_head_round = false;
+  engines_[0]->filter.should_drop = [&](uint32_t slot, const Frame& frame) {
+    proto::CoordinatorMessage message;
+    EXPECT_TRUE(message.ParseFromString(frame.header));
+    const bool is_head_round =
+        message.round().weights().matrix_index() + 1 == model_.GetConfig().GetMatrixCount();
+    has_head_round |= is_head_round && !message.round().is_background();
+    return is_head_round && slot >= first_dropped_slot;
+  };
+  StartJob(0, "request", MakePrompt(1, 3), 1);
+  WaitUntil([&] { return has_head_round; });
+  scheduler_.RunFor(std::chrono::seconds(1));
+
+  records_[6].is_excluded = true;
+  PublishRecords();
+  StartDevice(first_dropped_slot++);
+  scheduler_.RunFor(std::chrono::seconds(2));
+  EXPECT_TRUE(answers_["request"].empty());
+
+  StartDevice(first_dropped_slot++);
+  ExpectReferenceAnswers();
+}
+
 TEST_F(EngineProbationTest, DevicesOnProbationStopServingOnceTheOthersHaveAMargin) {
   for (uint32_t slot = 0; slot < 3; ++slot) GrantProbation(slot);
   WaitForState(0, DeviceState::kProbation);

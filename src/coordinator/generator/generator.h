@@ -169,6 +169,7 @@ struct LagState {
   bool is_demoted = false;  // It then computes no slices of other owners' prompts.
   // The latest tokens may never be committed, so a takeover may start at an earlier position.
   bool are_commits_delayed = false;
+  bool lacks_store = false;  // It may have missed a change of the model or of k.
 };
 
 // Receives a generator's events, never from inside a call to the generator.

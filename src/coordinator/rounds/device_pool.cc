@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/backoff.h"
 #include "coordinator/rounds/tick.h"
@@ -65,6 +66,7 @@ void DevicePool::SetSlotRecords(const std::vector<SlotRecord>& records) {
 void DevicePool::HandleTick() {
   proto::CoordinatorMessage message;
   message.mutable_ping()->set_sequence(++tick_);
+  message.mutable_ping()->set_lacks_store(lacks_store_);
   round_trips_.RecordPing(tick_, loop_.GetTime());
   round_trip_ = round_trips_.FindMedian();
   const coding::SlotMask slots = SelectUncongestedSlots(connected_slots_);
@@ -289,10 +291,15 @@ void DevicePool::UpdateAvailability() {
     if (device.status.has_all_shards()) ready |= coding::MakeSlotMask(slot);
   }
   const bool uses_probation = UpdateProbation(ready & ~convicted_slots_, ready & convicted_slots_);
-  const coding::SlotMask excluded = uses_probation ? 0 : convicted_slots_;
+  coding::SlotMask excluded = 0;
+  coding::ForEachSlot(convicted_slots_, [&](uint32_t slot) {
+    if (!uses_probation || IsExcluded(slot)) excluded |= coding::MakeSlotMask(slot);
+  });
   ready &= ~excluded;
   usable = ready | (usable & ~convicted_slots_);
-  if (usable == usable_slots_ && ready == ready_slots_ && excluded == excluded_slots_) return;
+  if (std::tie(usable, ready, excluded, uses_probation) ==
+      std::tie(usable_slots_, ready_slots_, excluded_slots_, uses_probation_))
+    return;
   spdlog::debug("device slots: usable {:#b}, ready {:#b}, excluded {:#b}", usable, ready, excluded);
   if (!HasQuorum(ready_slots_) ||
       (usable != usable_slots_ && tick_ >= settle_tick_ + kSettleTicks)) {
@@ -301,6 +308,7 @@ void DevicePool::UpdateAvailability() {
   usable_slots_ = usable;
   ready_slots_ = ready;
   excluded_slots_ = excluded;
+  uses_probation_ = uses_probation;
   for (DeviceObserver* observer : observers_) observer->OnAvailabilityChanged();
 }
 

@@ -51,6 +51,8 @@ class DevicePool final : private TransportHandler {
   // A hello can make a device replace its shards. Without one, the device is only a witness.
   void SetHelloEnabled(bool is_enabled);
   void SetStagingRequested(bool value) { hello_.mutable_hello()->set_requests_staging(value); }
+  // The hello of a coordinator without the store may be outdated, so it loses a tie on a device.
+  void SetStoreMissing(bool is_missing) { lacks_store_ = is_missing; }
   // Pings every device, and stops using those that have not answered for 3 s.
   void HandleTick();
 
@@ -75,7 +77,8 @@ class DevicePool final : private TransportHandler {
   coding::SlotMask GetUsableSlots() const { return usable_slots_; }
   // Usable, with all weight shards.
   coding::SlotMask GetReadySlots() const { return ready_slots_; }
-  // The proven liars that lower the quorum. Empty while devices on probation are in use.
+  // The slots whose shares do not count, including shares that arrived before the exclusion. They
+  // lower the quorum unless devices on probation are in use.
   coding::SlotMask GetExcludedSlots() const { return excluded_slots_; }
   bool IsExcluded(uint32_t slot) const { return slots_[slot].record.is_excluded; }
   // The excluded devices that have their shards, while probation could restore a missing margin.
@@ -84,7 +87,9 @@ class DevicePool final : private TransportHandler {
     devices_[slot].has_passed_test = has_passed;
   }
   coding::SlotMask FindSuspendedSlots() const;
-  uint32_t GetQuorumSize() const { return code_.GetQuorumSize(excluded_slots_); }
+  uint32_t GetQuorumSize() const {
+    return code_.GetQuorumSize(uses_probation_ ? 0 : excluded_slots_);
+  }
   // Returns f minus the excluded devices, or 0.
   uint32_t GetLiarLimit() const { return GetQuorumSize() - code_.GetDataShardCount(); }
   bool HasQuorum(coding::SlotMask slots) const {
@@ -163,6 +168,8 @@ class DevicePool final : private TransportHandler {
   coding::SlotMask usable_slots_ = 0;
   coding::SlotMask ready_slots_ = 0;
   coding::SlotMask excluded_slots_ = 0;
+  bool uses_probation_ = false;
+  bool lacks_store_ = false;
   coding::SlotMask convicted_slots_ = 0;  // Excluded, or on probation.
   uint64_t probation_end_tick_ = 0;
   uint64_t tick_ = 0;

@@ -26,6 +26,7 @@ struct RoundVerifier::Verification {
   size_t group_index = 0;
   uint64_t epoch = 0;
   coding::SlotMask excluded_slots = 0;
+  uint32_t quorum_size = 0;
   uint32_t end_tile = 0;
   bool collects = false;
   // Those of the previewed tiles come first.
@@ -70,6 +71,7 @@ void RoundVerifier::StartVerification(const std::shared_ptr<Round>& round, size_
                                                   .group_index = group_index,
                                                   .epoch = collector_epoch_,
                                                   .excluded_slots = devices_.GetExcludedSlots(),
+                                                  .quorum_size = devices_.GetQuorumSize(),
                                                   .end_tile = end_tile,
                                                   .collects = collects});
   const std::vector<coding::SharePiece>& pieces = round->attempt.replies.GetPieces(group_index);
@@ -121,8 +123,9 @@ void RoundVerifier::RunVerification(Verification& verification, size_t thread_in
   if (!verification.collects) return;
 
   if (!group.check) group.check = spec.make_check(verification.round->GetInput(group));
-  const coding::ShareVerdict& verdict = verification.verdict = collector.CollectPieces(
-      group.layout, verification.pieces, verification.excluded_slots, *group.check, group.result);
+  const coding::ShareVerdict& verdict = verification.verdict =
+      collector.CollectPieces(group.layout, verification.pieces, verification.excluded_slots,
+                              *group.check, group.result, verification.quorum_size);
   if (verdict.is_checked && !group.is_consumed)
     spec.consume(verification.group_index, view_result(verdict.equals_preview));
   if (verdict.is_accepted || group.is_accepted) values = Buffer<int32_t>();

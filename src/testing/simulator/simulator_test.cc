@@ -176,6 +176,18 @@ TEST_F(SimulatorTest, StationOutlastsAttritionWithoutAnOperator) {
   RunSeeds(seeds, {"re-encodings", "probations", "device takeovers"});
 }
 
+// The store's leader, if it is coordinator 1, hides the change of k from coordinator 0. Devices 2
+// and 3 are then connected to one coordinator of each code.
+TEST_F(SimulatorTest, CoordinatorWithoutTheStoreDoesNotBlockAReencoding) {
+  Scenario scenario = GenerateScenario(20'000'000'699);
+  ASSERT_EQ(scenario.profile, Profile::kAttrition);
+  for (scenario.seed = 0; scenario.seed < 12; ++scenario.seed) {
+    SimulationResult result = simulator_.RunScenario(scenario);
+    EXPECT_EQ(result.violation, "") << "scenario.seed " << scenario.seed;
+    EXPECT_GT(result.counts["re-encodings"], 0);
+  }
+}
+
 TEST_F(SimulatorTest, RemediationLosesNothingUnderAnyOtherFault) {
   std::vector<uint64_t> seeds(kSeedsPerProfile);
   std::iota(seeds.begin(), seeds.end(), kFirstAttritionSeed);

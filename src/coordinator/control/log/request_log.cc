@@ -22,6 +22,9 @@
 namespace codedlm::coordinator {
 namespace {
 
+// Longer than an election, and than the stalls of an SD card.
+constexpr Duration kMissingStoreDelay = std::chrono::seconds(5);
+
 constexpr size_t kRequestIdBytes = 16;
 
 // Makes `mutation` conditional on `user` still having the key that `state` shows, if it shows one.
@@ -348,7 +351,8 @@ class ReplicatedRequestLog final : public RequestLog {
     const Duration delay = std::max(mirror_.GetConfirmationDelay(), jobs_.GetCommitDelay());
     const LagState lag{.is_demoted = demotion.cause.has_value() ||
                                      mirror_.GetState().IsQuarantined(options_.coordinator_id),
-                       .are_commits_delayed = delay >= kHeartbeatInterval};
+                       .are_commits_delayed = delay >= kHeartbeatInterval,
+                       .lacks_store = mirror_.GetConfirmationDelay() >= kMissingStoreDelay};
     if (std::exchange(lag_, lag) != lag) generator_.SetLagState(lag);
     upgrader_.RunTick();
     assigner_.RunTick();
