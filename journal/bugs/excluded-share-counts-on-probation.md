@@ -7,4 +7,5 @@
   excluded device were dropped, but those that a round already had still counted. The checker was right.
 - **Effect.** The result still had k + f matching shares of distinct slots and had passed the secret check, so P1 held within the fault budget. Beyond it, proven liars could complete a quorum.
 - **Fix.** `DevicePool` keeps excluded devices in the mask under both rules, and the verifier passes the quorum size separately. It costs nothing outside a probation.
+- **Rejected.** Commit 27e9d4f8 let the auditor accept such shares, because they are safe within the budget. It is reverted, since the product now follows the documented rule.
 - **Test.** `EngineProbationTest.ShareThatArrivedBeforeAnExclusionDoesNotCount`.

@@ -62,10 +62,10 @@ void QuorumAuditor::UpdateQuorum(HeadRow& row) const {
   row.has_had_quorum |= has_quorum_without(
       convicted_slots,
       max_faulty_count - std::min(max_faulty_count, coding::CountSlots(convicted_slots)));
-  // With more than f devices on probation, an engine may instead allow for f liars among all
-  // slots. A reply from before a device's exclusion then still counts.
+  // Devices on probation count only if there are more than f, and then no exclusion lowers the
+  // quorum.
   if (coding::CountSlots(probation_slots_) > max_faulty_count)
-    row.has_had_quorum |= has_quorum_without(0, max_faulty_count);
+    row.has_had_quorum |= has_quorum_without(excluded_slots_, max_faulty_count);
 }
 
 }  // namespace codedlm::testing

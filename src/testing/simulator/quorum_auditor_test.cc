@@ -35,7 +35,7 @@ TEST_F(QuorumAuditorTest, RowCountsForOneTokenOnly) {
   EXPECT_FALSE(auditor_.ConsumeVerifiedRow({1, 2}));
 }
 
-TEST_F(QuorumAuditorTest, ExcludedDevicesDoNotCountWithoutProbations) {
+TEST_F(QuorumAuditorTest, ExcludedDevicesNeverCount) {
   auditor_.SetSlotRecords({{.is_excluded = true}, {.is_excluded = true}, {}, {}, {}});
   AddRow(0, {1, 2}, {3, 3});
   EXPECT_FALSE(auditor_.ConsumeVerifiedRow({1, 2}));
