@@ -160,6 +160,24 @@ TEST_F(SimulatorTest, SickCoordinatorAddsAtMostThreeSecondsToATokenGap) {
   RunSeeds(seeds, {"demotions", "resumed answers"});
 }
 
+TEST_F(SimulatorTest, OwnerWithoutDevicesIsDemotedWhileItsPeersAreIdle) {
+  Scenario scenario = GenerateScenario(20'000'010'356);
+  ASSERT_EQ(scenario.profile, Profile::kSickCoordinator);
+  scenario.requests = {{.prompt = {1, 2, 3}, .max_token_count = 300}};
+  uint64_t demotion_count = 0;
+  for (NodeId id = 0; id < kSimulatedCoordinatorCount; ++id) {
+    scenario.faults = {{.start_time = 1s,
+                        .duration = 5s,
+                        .kind = FaultKind::kBlockOutgoing,
+                        .targets = NodeMask{1} << id,
+                        .peers = NodeMask{scenario.code.GetAllSlots()} << GetDeviceNode(0)}};
+    SimulationResult result = simulator_.RunScenario(scenario);
+    EXPECT_EQ(result.violation, "") << "coordinator " << id;
+    demotion_count += result.counts["demotions"];
+  }
+  EXPECT_GT(demotion_count, 0);
+}
+
 TEST_F(SimulatorTest, DamagedCodeChangesNoTokenAndExcludesNoDevice) {
   std::vector<uint64_t> seeds(kSeedsPerProfile);
   std::iota(seeds.begin(), seeds.end(), kFirstCodeDamageSeed);
