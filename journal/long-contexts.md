@@ -61,3 +61,4 @@ With the full LM head, 0f04fac had 74% on 14 boards in place of 47%, which is wh
 
 Two layers say little about memory, because the fixed part dominates. A throw-away model with the 40 layers and the blocks of `13b`, but a hidden size of 1,024, has the real cache and quick prompts.
 On 14 boards, devices peaked at 1,195 MB of 2,118. The coordinators, with etcd, stayed at about 3,140 MB of 3,267 through the prompts, but [reached 4,113 MB](bugs/starved-bulk-tasks-exceed-memory.md) once attention saturated them.
+After the fix, one run with a coordinator's loss peaked at 3,168 MB. Four of its answers, two of which had moved, were compared with the reference and equal it.
