@@ -467,6 +467,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [returning-devices-start-reencoding](returning-devices-start-reencoding.md): Devices that returned one by one after a long outage started a re-encoding
 - [slow-devices-delay-token](slow-devices-delay-token.md): Two slow devices and a liar delayed one token beyond the simulator's limit
 - [slow-link-shard-download-collapses](slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
+- [slow-sample-excludes-peer](slow-sample-excludes-peer.md): A peer station that was slow for a moment got no job for an hour
 - [stalled-requests-refuse-queue](stalled-requests-refuse-queue.md): Two stalled requests got the whole queue refused
 - [tie-blocks-reencoding](tie-blocks-reencoding.md): A coordinator without the store blocked a re-encoding
 

@@ -32,6 +32,8 @@ constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
 // A delegated job without a token for this long, plus a slow prefill of its tokens, is recalled.
 constexpr Duration kProgressTimeout = seconds(60);
 constexpr int kMaxMovesPerTick = 8;
+// Three coordinators keep fewer jobs local by default, so an equally fast idle peer would get one.
+constexpr uint64_t kMinBusyStationJobCount = 3 * station::kDefaultMinLocalJobCount + 1;
 constexpr uint32_t kMaxCountedSlotCount = 1024;  // Of one peer, so that their sum cannot overflow.
 
 }  // namespace
@@ -291,13 +293,16 @@ void FleetGenerator::RunTick() {
   if (!is_impaired_) unimpaired_time_ = loop_.GetTime();
   sibling_load_ = get_sibling_load_();
   RecallStalledJobs();
+  bool has_busy_peer = false;
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     if (peers_[index].offer && loop_.GetTime() - peers_[index].heard_time > kPeerTimeout)
       DropPeer(index);
     SendOffer(index);
     if (HasEnginePaused() || loop_.GetTime() - unimpaired_time_ > kImpairmentDelay)
       host_.ReturnJobs(index);
+    has_busy_peer |= peers_[index].offer && CountStationJobs(index) >= kMinBusyStationJobCount;
   }
+  if (has_busy_peer && station_load_.job_count == 0) pass_meter_.RecordAvoidance(kOfferInterval);
   for (int count = 0; count < kMaxMovesPerTick; ++count) {
     if (!IsEngineReady() || !MoveDelayedJob()) break;
   }

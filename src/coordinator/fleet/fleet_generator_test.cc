@@ -620,6 +620,22 @@ TEST_F(FleetGeneratorTest, StationThatWasSlowForItsOwnJobGetsFewerJobs) {
   EXPECT_THAT(CountEngineJobs(), ElementsAre(9, 0, 8, 8));
 }
 
+TEST_F(FleetGeneratorTest, StationThatWasSlowIsTriedAgainAfterAMinuteBesideBusyPeers) {
+  for (uint32_t index = 0; index < kStationCount; ++index) {
+    stations_[index]->engine.row_time = milliseconds(index == 1 ? 60 : 20);
+    StartJobs(index, 1, 50);
+    ExpectFullAnswers(index);
+  }
+  stations_[1]->engine.row_time = milliseconds(20);
+  scheduler_.RunFor(std::chrono::minutes(10));  // Beside idle peers, the sample stays.
+  StartJobs(0, 15, 3000);
+  scheduler_.RunFor(seconds(55));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(5, 0, 5, 5));
+  scheduler_.RunFor(seconds(10));
+  StartJobs(0, 5, 3000);
+  EXPECT_THAT(CountEngineJobs(), Each(5));
+}
+
 TEST_F(FleetGeneratorTest, PlacementCountsTheJobsAndPromptsOfAPeersOtherCoordinators) {
   stations_[1]->fleet.SetSiblingLoadSource([] { return EngineLoad{.job_count = 3}; });
   stations_[2]->fleet.SetSiblingLoadSource(

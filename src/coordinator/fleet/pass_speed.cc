@@ -10,6 +10,7 @@ namespace {
 constexpr int kSettlingPassCount = 8;
 // A station that was repaired while it was idle gets jobs again after this time.
 constexpr Duration kMaxSampleAge = std::chrono::hours(1);
+constexpr Duration kMaxAvoidedTime = std::chrono::minutes(1);
 constexpr double kMinSignificantSlowness = 1.25;
 constexpr double kMaxSlowness = 16;
 
@@ -45,6 +46,12 @@ void PassMeter::RecordLoad(const EngineLoad& load, TimePoint time) {
     return;
   sample_ = sample;
   sample_time_ = time;
+  avoided_time_ = {};
+}
+
+void PassMeter::RecordAvoidance(Duration duration) {
+  avoided_time_ += duration;
+  if (avoided_time_ >= kMaxAvoidedTime) sample_ = {};
 }
 
 PassSample PassMeter::GetSample(TimePoint time) const {

@@ -33,6 +33,9 @@ struct PassSample {
 class PassMeter {
  public:
   void RecordLoad(const EngineLoad& load, TimePoint time);
+  // Records `duration` for which the station was idle beside a busy peer. A minute of that discards
+  // the sample, because a station that gets no job for its slowness cannot correct it.
+  void RecordAvoidance(Duration duration);
   PassSample GetSample(TimePoint time) const;
 
  private:
@@ -40,6 +43,7 @@ class PassMeter {
   TimePoint steady_start_time_;
   PassSample sample_;
   TimePoint sample_time_;
+  Duration avoided_time_{};  // Since `sample_time_`.
 };
 
 // Returns for each sample by which factor, at least 1, its station is slower than the fastest one.
