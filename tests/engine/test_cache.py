@@ -161,7 +161,8 @@ def test_failover_takes_over_the_cache_without_recomputing_it(launch_station, ar
 
 @pytest.mark.parametrize("target", ["device:all", "all"], ids=["devices", "station"])
 def test_sessions_are_recomputed_after_the_cache_is_lost(launch_station, target):
-    no_disk_cache = ("--coordinator-option", "disk_cache_bytes=0")
+    # Wiped devices lose their files anyway, while the coordinators keep the blocks' metadata files.
+    no_disk_cache = ("--coordinator-option", "disk_cache_bytes=0") if target == "all" else ()
     station = launch_station("--faulty-devices", "--resident-cache-bytes", 0, *no_disk_cache)
     with run_checked_traffic(station, **LONG_SESSIONS) as traffic:
         start_two_liars(station, traffic)
