@@ -26,6 +26,9 @@ These are milliseconds of a coordinator's CPU time per layer for 25 answers, in 
 
 In the last run after the changes, a pass took 3.4 s with the owners 7% busy, and etcd's reads took over 100 ms. Other programs had probably taken the cores. In two later
 pairs of runs the devices waited for their cores for 4 to 35% of the time, and both versions fell to half their speed or less.
+A later experiment gave the same symptoms by raising the nice value of a station's scheduler autogroup on an overloaded host, as a background build from the same terminal could do. On `tiny`, in two pairs of requests each,
+a token took this long at nice 10 and at nice 19: 0.07-0.10 and 1.25-1.60 s; 0.22-0.37 and 0.32-0.98 s without UDP and polling; 0.04-0.07 and 0.13-1.05 s with 0.4.0. So the collapse needs neither
+reply datagrams nor the polling back-off. Whether they deepen it is within the noise.
 
 One profile of each, in µs per layer, without polls. Profiles of one version differ by 10 to 20%.
 
