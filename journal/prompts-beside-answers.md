@@ -48,7 +48,7 @@ I left the kernels alone. They run at 79% of AVX2's instruction peak for these r
 
 ## Where a burst's time went
 
-No prompt row was computed twice in any run. The time goes into small batches, because the devices bind and read their shards once for each.
+With the committed settings, no run computed a prompt row twice. The time goes into small batches, because the devices bind and read their shards once for each.
 
 - A riding pass must end within the token gap, so the station has only about 105 rows in flight, in lanes of 16.
 - An owner whose prompts wait for a peer's prefix, or are done, decodes its few answers at full speed. One row costs the devices as much as eight. With five answers it also computed no slices.
@@ -104,7 +104,16 @@ These bursts ran on an idle Zen 3, with 40 layers, gigabit links, two liars and 
 | This design | 63, 101 | 932 | 0.94, 1.75, 2.10 |
 | The same with large frames, without the wavefront in bulk rounds, and without the limit | 52, 90 | 684 | 1.22, 2.55, 3.43 |
 
-The limit stays, because the gap is worth more than those seconds.
+The limit stays, because the gap is worth more than those seconds. Each row is one run, and the host withheld 14 CPU seconds from the call that had the first. These three ran on another Zen 3 host, with 5dd48b34 and its disk cache:
+
+| Setting | First token: median, last, s | Answer tokens by then | Gap: p50, p99, largest, s |
+|---|---|---|---|
+| As committed | 74, 115 | 932 | 1.13, 1.93, 2.12 |
+| Bulk replies and input frames four times as large | 71, 115 | 921 | 1.28, 1.85, 4.07 |
+| The same with device steps three times as long, and a target of 1.12 s | 64, 98 | 657 | 1.42, 2.24, 2.29 |
+
+Large frames had gained 4% in the simulation, and gained nothing here. I did not find the cause of that run's gap of 4 s, or of the 30 prompt rows that it computed twice. Long steps give the prompts more of the devices' time, and the answers'
+gaps then exceed their target, because an owner limits only its own lanes. Neither setting is used. The first table's 101 s and this one's 115 s differ in host and commit, so the gain against riding rests on one pair of runs and the simulation.
 
 The rest of a burst is 400 passes after its last prompt. A pass costs a fixed time plus a time for each row, so no order of those rows shortens it: an early answer that pauses for a late one only moves its rows to later passes.
 
