@@ -1,3 +1,3 @@
 codedlm_add_module(cache
-  DEPENDS codedlm_coding codedlm_disk_cache codedlm_kernels codedlm_model codedlm_protocol
-          codedlm_rounds)
+  DEPENDS codedlm_coding codedlm_disk_cache codedlm_generator codedlm_kernels codedlm_model
+          codedlm_protocol codedlm_rounds)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/generator/cache_scope.h"
 #include "model/kv_block.h"
 
 namespace codedlm::coordinator {
@@ -26,17 +27,24 @@ BlockNamer::BlockNamer(const coding::Code& code, const Digest& model_digest,
                       .FinishDigest()),
       shared_prefixes_(std::move(shared_prefixes)) {}
 
-Digest BlockNamer::ComputeScopeKey(std::string_view name) const {
-  return Hasher().AddText("codedlm cache scope").AddBytes(shared_key_).AddText(name).FinishDigest();
+ScopeKey BlockNamer::ComputeScopeKey(std::string_view name) const {
+  const CacheScope scope = ParseCacheScope(name);
+  return {Hasher()
+              .AddText("codedlm cache scope")
+              .AddBytes(shared_key_)
+              .AddText(scope.name)
+              .FinishDigest(),
+          scope.shared_token_count};
 }
 
-const Digest& BlockNamer::SelectScopeKey(const Digest& scope_key,
+const Digest& BlockNamer::SelectScopeKey(const ScopeKey& scope_key,
                                          std::span<const TokenId> tokens) const {
+  if (!tokens.empty() && tokens.size() <= scope_key.shared_token_count) return shared_key_;
   const bool is_shared = std::ranges::any_of(shared_prefixes_, [&](const auto& prefix) {
     return tokens.size() <= prefix.size() &&
            std::equal(tokens.begin(), tokens.end(), prefix.begin());
   });
-  return is_shared ? shared_key_ : scope_key;
+  return is_shared ? shared_key_ : scope_key.key;
 }
 
 Digest BlockNamer::ComputeBlockName(const Digest& scope_key, const Digest& parent,
@@ -44,7 +52,7 @@ Digest BlockNamer::ComputeBlockName(const Digest& scope_key, const Digest& paren
   return Hasher().AddBytes(scope_key).AddBytes(parent).AddBytes(ViewBytes(tokens)).FinishDigest();
 }
 
-void BlockNamer::ExtendNames(const Digest& scope_key, std::span<const TokenId> tokens,
+void BlockNamer::ExtendNames(const ScopeKey& scope_key, std::span<const TokenId> tokens,
                              std::vector<Digest>& names) const {
   while (names.size() < tokens.size() / model::kBlockPositions) {
     const std::span prefix = tokens.first((names.size() + 1) * model::kBlockPositions);

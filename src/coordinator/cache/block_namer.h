@@ -12,8 +12,14 @@
 
 namespace codedlm::coordinator {
 
+struct ScopeKey {
+  Digest key{};
+  uint32_t shared_token_count = 0;  // As in CacheScope.
+};
+
 // Names cache blocks. A name is keyed, so a device cannot test a guess of the tokens. It includes a
-// scope, so one user cannot either, unless the block lies within one of the shared prefixes.
+// scope, so one user cannot either, unless the block lies within one of the shared prefixes, or
+// within the scope's shared tokens.
 class BlockNamer {
  public:
   BlockNamer(const coding::Code& code, const Digest& model_digest,
@@ -26,14 +32,14 @@ class BlockNamer {
       : shared_prefixes_(std::move(shared_prefixes)) {}
 
   // Returns the key of the scope called `name`.
-  Digest ComputeScopeKey(std::string_view name) const;
-  // Returns `scope_key`, or the key that all users share if `tokens` starts a shared prefix.
-  const Digest& SelectScopeKey(const Digest& scope_key, std::span<const TokenId> tokens) const;
+  ScopeKey ComputeScopeKey(std::string_view name) const;
+  // Returns the scope's own key, or the key of all users if they share all of `tokens`.
+  const Digest& SelectScopeKey(const ScopeKey& scope_key, std::span<const TokenId> tokens) const;
   // Returns the name of the block of `tokens` after `parent`, which is all zeros for a first block.
   static Digest ComputeBlockName(const Digest& scope_key, const Digest& parent,
                                  std::span<const TokenId> tokens);
   // Appends the names of the full blocks of `tokens` that `names` lacks.
-  void ExtendNames(const Digest& scope_key, std::span<const TokenId> tokens,
+  void ExtendNames(const ScopeKey& scope_key, std::span<const TokenId> tokens,
                    std::vector<Digest>& names) const;
 
  private:

@@ -112,7 +112,7 @@ class CachedSequence {
   const model::KvLayout& GetLayout() const { return cache_.GetLayout(); }
 
   // Identifies the scope and the sealed blocks that the open block follows.
-  Digest GetOpenKey() const { return ComputeOpenKey(scope_key_); }
+  Digest GetOpenKey() const { return ComputeOpenKey(scope_key_.key); }
   // As GetOpenKey, but the same for all users if the positions before `end` are in a shared prefix.
   Digest GetTailKey(uint32_t end) const;
   uint32_t GetOpenCount() const { return computed_count_ % model::kBlockPositions; }
@@ -142,7 +142,7 @@ class CachedSequence {
   BlockPin::Kind pin_kind_;
   std::shared_ptr<std::vector<TokenId>> tokens_;
   std::shared_ptr<RedundantCopies<std::vector<TokenId>>> token_copies_;
-  Digest scope_key_;
+  ScopeKey scope_key_;
   std::vector<Digest> names_;  // Of every full block of tokens, computed or not.
   std::deque<CacheBlock> private_blocks_;
   std::vector<BlockPin> blocks_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/generator/cache_scope.h"
 #include "sampling/token_sampler.h"
 
 namespace codedlm::coordinator {
@@ -45,7 +46,7 @@ void JobHost::StartJob(uint32_t peer_index, const proto::FleetJob& message, bool
   if (!job || CountJobBlocks(*job) > free_block_count) {
     return SendReturn(peer_index, message.job_id());
   }
-  const auto qualify_name = [&](std::string_view kind, const std::string& name) {
+  const auto qualify_name = [&](std::string_view kind, std::string_view name) {
     return fmt::format("{} {} {}", kind, options_.peer_names[peer_index],
                        FormatHex(ComputeDigest(ViewBytes(name))));
   };
@@ -54,7 +55,10 @@ void JobHost::StartJob(uint32_t peer_index, const proto::FleetJob& message, bool
   ++started_job_count_;
   job->request_id = message.job_key().empty() ? fmt::format("hosted-{}", started_job_count_)
                                               : qualify_name("hosted", message.job_key());
-  job->cache_scope = qualify_name("station", message.cache_scope());
+  // A wrong count discloses only the peer's own tokens, because this station computes the blocks.
+  const CacheScope scope = ParseCacheScope(message.cache_scope());
+  job->cache_scope =
+      FormatCacheScope({scope.shared_token_count, qualify_name("station", scope.name)});
   jobs_[job->request_id] = {peer_index, message.job_id(), CountJobBlocks(*job), started_job_count_,
                             static_cast<uint32_t>(job->tokens.size() - job->prompt_token_count)};
   prefixes_.AddPrompt(options_.namer, job->tokens);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/generator/cache_scope.h"
 #include "sampling/stop_rule.h"
 
 namespace codedlm::coordinator {
@@ -14,7 +15,7 @@ constexpr size_t kMaxPeerErrorSize = 2048;
 // A scope names a user, and a peer knows the candidates. A pseudonym differs for each pair of
 // stations, and only the holder of `secret` can compute it.
 std::string ComputePseudonym(const Digest& secret, std::string_view kind,
-                             const std::string& peer_name, const std::string& name) {
+                             std::string_view peer_name, std::string_view name) {
   const std::string text = fmt::format("delegated {} {} {}", kind, peer_name, name);
   Digest digest{};
   CODEDLM_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(), ViewBytes(text).data(),
@@ -35,8 +36,10 @@ proto::FleetMessage MakeStartMessage(const InferenceJob& job, uint64_t job_id,
   start.set_is_background(job.is_background);
   start.set_parameters(sampling::EncodeInferenceParameters(job.parameters));
   const std::string& peer_name = options.peer_names[peer_index];
-  start.set_cache_scope(
-      ComputePseudonym(options.station_secret, "cache scope", peer_name, job.cache_scope));
+  const CacheScope scope = ParseCacheScope(job.cache_scope);
+  start.set_cache_scope(FormatCacheScope(
+      {scope.shared_token_count,
+       ComputePseudonym(options.station_secret, "cache scope", peer_name, scope.name)}));
   start.set_job_key(ComputePseudonym(options.station_secret, "request", peer_name, job.request_id));
   return message;
 }

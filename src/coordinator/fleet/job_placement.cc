@@ -23,11 +23,11 @@ using Placement = std::vector<std::optional<size_t>>;
 // Returns a name for each leading block of `tokens` that lies within a shared prefix.
 std::vector<uint64_t> ListSharedBlockNames(const BlockNamer& namer,
                                            std::span<const TokenId> tokens) {
-  const Digest scope_key = namer.ComputeScopeKey("");
+  const ScopeKey scope_key = namer.ComputeScopeKey("");
   size_t size = 0;
   while (size + model::kBlockPositions <= tokens.size() &&
          namer.SelectScopeKey(scope_key, tokens.first(size + model::kBlockPositions)) !=
-             scope_key) {
+             scope_key.key) {
     size += model::kBlockPositions;
   }
   std::vector<Digest> digests;

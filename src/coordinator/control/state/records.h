@@ -35,8 +35,8 @@ struct RequestSpec {
   std::string GetCacheScope() const { return cache_partition + "user " + user; }
 
   std::string user;  // Scopes idempotency keys, queue limits and fairness.
-  // Empty, or a hexadecimal digest that separates the caches of the end users of one key. It is
-  // stored only from cluster version 5.
+  // Empty, or a hexadecimal digest that separates the caches of the end users of one key. Before
+  // that is the prefix of CacheScope, if any. It is stored only from cluster version 5.
   std::string cache_partition;
   // Identifies the client's body; a repeated idempotency key must come with the same digest.
   Digest body_digest{};
