@@ -51,6 +51,7 @@ set(modules
   disk_cache
   store
   cooperative
+  library
   station/defaults station station/boards
   launcher
   device

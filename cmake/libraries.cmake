@@ -13,6 +13,7 @@ block()
     set(CMAKE_FIND_LIBRARY_SUFFIXES .a)
   endif()
   pkg_check_modules(pcre2 REQUIRED IMPORTED_TARGET libpcre2-8)
+  pkg_check_modules(sqlite3 REQUIRED IMPORTED_TARGET sqlite3)
   pkg_check_modules(utf8proc REQUIRED IMPORTED_TARGET libutf8proc)
 endblock()
 

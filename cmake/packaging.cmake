@@ -17,10 +17,11 @@ install(FILES ${packaging_directory}/codedlm-modules.conf DESTINATION lib/module
 install(FILES ${packaging_directory}/prometheus/alerts.yml DESTINATION share/codedlm)
 install(DIRECTORY docs/ DESTINATION share/doc/codedlm/docs)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/codedlm OPTIONAL)
-foreach(library IN ITEMS fmt pcre2 protobuf spdlog tomlplusplus utf8proc)
+foreach(library IN ITEMS fmt pcre2 protobuf spdlog sqlite3 tomlplusplus utf8proc)
   file(REAL_PATH /usr/share/doc/lib${library}-dev/copyright license_file)
   install(FILES ${license_file} DESTINATION share/doc/codedlm/licenses RENAME ${library})
 endforeach()
+install(FILES /usr/share/doc/libjs-pdf/copyright DESTINATION share/doc/codedlm/licenses RENAME pdf.js)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
@@ -44,6 +45,8 @@ set(CPACK_DEBIAN_MAIN_PACKAGE_CONTROL_EXTRA
 set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
 # Only coordinators run etcd. Early releases of 3.4 cannot force a new cluster after a learner.
 set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS "etcd-server (>= 3.4.23), ethtool")
+# Only `codedlm library add` reads a PDF, on the operator's machine.
+set(CPACK_DEBIAN_MAIN_PACKAGE_SUGGESTS poppler-utils)
 if(CMAKE_CROSSCOMPILING)
   # dpkg-shlibdeps knows only the host's packages, so the caller passes the dependencies.
   set(CPACK_DEBIAN_PACKAGE_ARCHITECTURE arm64)

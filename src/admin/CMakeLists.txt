@@ -1,3 +1,4 @@
 codedlm_add_module(admin
-  DEPENDS codedlm_boards codedlm_client codedlm_cooperative codedlm_http codedlm_model codedlm_state
+  DEPENDS codedlm_boards codedlm_client codedlm_cooperative codedlm_http codedlm_library
+          codedlm_model codedlm_state
           codedlm_station codedlm_store)

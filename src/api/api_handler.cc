@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "api/api_key.h"
+#include "api/library_routes.h"
 #include "cooperative/member_key.h"
 #include "coordinator/registry/registry_replica.h"
 #include "net/http/path_pattern.h"
@@ -62,6 +63,7 @@ ApiHandler::ApiHandler(EventLoop& loop, TaskRunner& worker, coordinator::Request
   AddTokenRoutes(context_, routes_);
   AddFileRoutes(context_, routes_);
   AddBatchRoutes(context_, routes_);
+  AddLibraryRoutes(context_, routes_);
   AddStationRoutes(context_, routes_);
   AddKeyRoutes(context_, routes_);
   AddOperationRoutes(context_, routes_);

@@ -17,6 +17,10 @@ class ModelChanger;
 class RegistryReplica;
 }  // namespace codedlm::coordinator
 
+namespace codedlm::library {
+class LibraryReplica;
+}  // namespace codedlm::library
+
 namespace codedlm::api {
 
 struct ContinuationSigner;
@@ -24,6 +28,7 @@ struct ContinuationSigner;
 struct ApiOptions {
   station::CoordinatorConfig config;
   coordinator::RegistryReplica* registry = nullptr;  // Null outside a cooperative.
+  library::LibraryReplica* library = nullptr;        // Null outside a cooperative.
   // Both outlive the server.
   const coordinator::ModelCatalog* models = nullptr;
   coordinator::ModelChanger* model_changer = nullptr;

@@ -5,12 +5,14 @@
 
 #include "api/answer_delivery.h"
 #include "api/answer_format.h"
+#include "api/library_routes.h"
 #include "api/record_routes.h"
 #include "api/request_source.h"
 #include "api/request_summary.h"
 #include "api/route.h"
 #include "base/parameter_error.h"
 #include "base/random.h"
+#include "coordinator/generator/cache_scope.h"
 #include "request/api_dialect.h"
 #include "schema/exact_json.h"
 
@@ -104,14 +106,18 @@ std::string ComputeCachePartition(const net::HttpRequest& request, const std::st
 Result<ParsedRequest> ParseRequest(const RouteCall& call, request::ApiDialect dialect,
                                    const text::TextCodec& codec,
                                    const request::RequestParserOptions& options,
-                                   uint32_t coordinator_id) {
+                                   uint32_t coordinator_id,
+                                   const std::optional<library::PassageIndex>& library_index) {
   CODEDLM_ASSIGN_OR_RETURN(
       request::CompletionRequest request,
       request::ParseDialectRequest(dialect, call.request.body, codec, options));
   CODEDLM_ASSIGN_OR_RETURN(const uint32_t unread_delay_seconds, ParseUnreadDelay(call.request));
+  const uint32_t shared_token_count =
+      library_index ? CountLibraryTokens(*library_index, request.prompt_tokens, codec, options) : 0;
   coordinator::RequestSpec spec{
       .user = call.user,
-      .cache_partition = ComputeCachePartition(call.request, request.end_user),
+      .cache_partition = coordinator::FormatCacheScope(
+          {shared_token_count, ComputeCachePartition(call.request, request.end_user)}),
       .prompt = std::move(request.prompt_tokens),
       .parameters = std::move(request.parameters),
       .api_options =
@@ -258,6 +264,7 @@ class RequestRoutes {
     if (!model || !job->call.responder->IsWritable()) return {};
     return {.work =
                 [job, model, id = context_.options.config.id,
+                 library_index = FindLibraryIndex(context_),
                  system_prompt = context_.options.config.system_prompt,
                  defaults = context_.options.config.request_defaults,
                  prefixes = context_.options.config.shared_prefixes](size_t) {
@@ -267,7 +274,7 @@ class RequestRoutes {
                                               .system_prompt = system_prompt,
                                               .request_defaults = defaults,
                                               .shared_prefixes = prefixes},
-                                             id);
+                                             id, library_index);
                   // A refused body may be large, so it is parsed only to find an earlier request.
                   if (job->parsed->IsOk() ||
                       !net::GetHeader(job->call.request.headers, "idempotency-key").empty()) {

@@ -8,7 +8,7 @@
 
 namespace codedlm {
 
-// For tests: a new directory that is removed, with its content, when this object is destroyed.
+// A new directory that is removed, with its content, when this object is destroyed.
 class TemporaryDirectory {
  public:
   TemporaryDirectory() {

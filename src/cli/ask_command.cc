@@ -13,6 +13,7 @@
 #include "cli/client_command.h"
 #include "client/answer_printer.h"
 #include "client/answer_reader.h"
+#include "client/library_search.h"
 #include "client/terminal_text.h"
 
 namespace codedlm::cli {
@@ -34,6 +35,7 @@ struct AskOptions {
   std::vector<std::string> stop_strings;
   bool ignores_eos = false;
   bool is_raw = false;
+  bool uses_library = true;
   bool prints_json = false;
   uint32_t retry_seconds = 60;
 };
@@ -105,6 +107,11 @@ Status AskStation(client::StationClient& client, const AskOptions& options) {
   if (!std::ranges::all_of(options.stop_strings, IsValidUtf8))
     return MakeError(StatusCode::kInvalidArgument, "--stop is not valid UTF-8");
   CODEDLM_RETURN_IF_ERROR(WaitForDiscovery(client, std::chrono::seconds(options.retry_seconds)));
+  CODEDLM_ASSIGN_OR_RETURN(
+      const client::LibraryPassages passages,
+      options.uses_library && !options.is_raw
+          ? client::SearchLibrary(client, prompt, std::chrono::seconds(options.retry_seconds))
+          : client::LibraryPassages());
   std::signal(SIGINT, HandleInterrupt);
   std::ostream discarded_output(nullptr);
   client::AnswerPrinter printer(
@@ -115,14 +122,19 @@ Status AskStation(client::StationClient& client, const AskOptions& options) {
       .on_comment = std::bind_front(&client::AnswerPrinter::PrintComment, &printer),
       .on_notice = std::bind_front(&client::AnswerPrinter::PrintNotice, &printer),
       .is_interrupted = [] { return is_interrupted != 0 || !std::cout; }};
-  const Result<std::string> id = client::ReadAnswer(
-      client, options.is_raw ? "/v1/completions" : "/v1/chat/completions",
-      MakeRequestBody(options, prompt), listener, std::chrono::seconds(options.retry_seconds));
+  const Result<std::string> id =
+      client::ReadAnswer(client, options.is_raw ? "/v1/completions" : "/v1/chat/completions",
+                         MakeRequestBody(options, passages.prompt_prefix + prompt), listener,
+                         std::chrono::seconds(options.retry_seconds));
   printer.FinishLine();
   CODEDLM_RETURN_IF_ERROR(id.GetStatus());
   if (options.prints_json) {
     CODEDLM_ASSIGN_OR_RETURN(const Json request, client.FetchJson({.path = "/v1/requests/" + *id}));
     std::cout << FormatJson(request) << std::endl;
+  }
+  if (!passages.terminal_text.empty()) {
+    printer.PrintNotice("The model was given these passages of the library");
+    std::cerr << passages.terminal_text;
   }
   printer.PrintNotice(kContentCaution);
   // The answer is complete, so a failure here must not change the exit status.
@@ -148,6 +160,8 @@ CommandRegistration::Action DefineAsk(CLI::App& command) {
   command.add_option("--stop", options->stop_strings, "Stop string; may be repeated")
       ->allow_extra_args(false);
   command.add_flag("--ignore-eos", options->ignores_eos, "Continue after an end token");
+  command.add_flag("!--no-library", options->uses_library,
+                   "Do not search the cooperative's library");
   command.add_flag("--json", options->prints_json,
                    "Print the finished request, with its token ids and seed, instead of streaming");
   command

@@ -6,6 +6,8 @@
 #include "api/receipt.h"
 #include "base/file.h"
 #include "cli/command.h"
+#include "client/station_client.h"
+#include "library/passage.h"
 #include "model/model_text.h"
 #include "model/reference_generator.h"
 #include "schema/exact_json.h"
@@ -114,6 +116,7 @@ class ReceiptVerifier {
       CODEDLM_RETURN_IF_ERROR(VerifyReceipt(receipt));
       CODEDLM_RETURN_IF_ERROR(CheckRepeatedMembers(request, receipt));
     }
+    CODEDLM_RETURN_IF_ERROR(CheckDocuments(turn, requests[0]["receipt"]["prompt"]));
     for (const auto& [name, receipt_name] :
          {std::pair("answer", "text"), std::pair("reasoning", "reasoning_content")}) {
       if (GetMember(turn, name) != JoinTexts(requests, receipt_name))
@@ -151,6 +154,31 @@ class ReceiptVerifier {
     return MakeError(StatusCode::kCorruption,
                      "the model gives another answer from token index {} on",
                      std::ranges::mismatch(answer, request.answer).in1 - answer.begin());
+  }
+
+  // Fails unless `prompt` has each passage and attachment of `turn`, as the page writes them.
+  Status CheckDocuments(const Json& turn, const std::string& prompt) const {
+    std::vector<std::string> texts;
+    for (const Json& passage : GetMember(turn, "passages")) {
+      const int64_t page = ConvertToInteger(GetMember(passage, "page")).value_or(0);
+      texts.push_back(
+          library::FormatPassage({client::GetText(passage, "document"), static_cast<uint32_t>(page),
+                                  client::GetText(passage, "text")}));
+    }
+    for (const Json& file : GetMember(turn, "attachments")) {
+      texts.push_back(fmt::format("[File: {0}]\n{1}\n[End of file: {0}]",
+                                  client::GetText(file, "name"), client::GetText(file, "text")));
+    }
+    for (const std::string& text : texts) {
+      if (prompt.find(text) != std::string::npos) continue;
+      CODEDLM_ASSIGN_OR_RETURN(const auto tokens, served_.codec.EncodeAnswerStart(text));
+      std::string normalized_text;
+      for (const TokenId token : tokens) normalized_text += served_.codec.GetTokenSpelling(token);
+      if (prompt.find(CLI::detail::trim_copy(normalized_text)) != std::string::npos) continue;
+      return MakeError(StatusCode::kCorruption, "the document text {} is not in its receipt",
+                       AbbreviateJson(text));
+    }
+    return {};
   }
 
   // As the page does, which removes a character that the limit has cut before it continues.

@@ -36,8 +36,14 @@ enum ControlChannel : uint8_t {
   kEvidenceChannel,
   kHealthChannel,
   kModelChannel,
+  kLibraryChannel,  // Only in a cooperative, and so the last.
   kControlChannelCount
 };
+
+uint8_t CountControlChannels(const station::CoordinatorConfig& config) {
+  return std::filesystem::exists(config.cooperative_key_file) ? kControlChannelCount
+                                                              : kLibraryChannel;
+}
 
 std::vector<std::string> ListEvidenceFiles(const coordinator::RequestLog& log) {
   std::vector<std::string> names;
@@ -143,6 +149,17 @@ Result<coordinator::AuditOptions> MakeAuditOptions(const station::CoordinatorCon
       }};
 }
 
+// `fleet` may be null.
+Status ConnectFleetApi(FleetNode* fleet, net::TransportMultiplexer& channels,
+                       api::ApiOptions& options) {
+  if (fleet == nullptr) return {};
+  if (CountControlChannels(options.config) > kLibraryChannel) {
+    CODEDLM_RETURN_IF_ERROR(
+        fleet->ConnectLibrary(options.config, channels.GetChannel(kLibraryChannel)));
+  }
+  return fleet->ExtendApiOptions(options);
+}
+
 Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode& self_check,
                          coordinator::ProductFilter filter_products) {
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(config.data_directory));
@@ -154,7 +171,7 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
   CODEDLM_ASSIGN_OR_RETURN(const auto control_peers,
                            station::ConnectCoordinatorMesh(
                                control_loop, config, &station::CoordinatorAddress::control_port));
-  net::TransportMultiplexer channels(*control_peers, kControlChannelCount);
+  net::TransportMultiplexer channels(*control_peers, CountControlChannels(config));
   const HeapTrimmer trimmer(control_loop, config.memory_bytes - kHeapReserveBytes);
   CrashReportFiles crash_reports(control_loop, config.data_directory / "crashes",
                                  {.max_resident_bytes = config.memory_bytes},
@@ -224,7 +241,7 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
   CODEDLM_ASSIGN_OR_RETURN(const auto authority,
                            station::ReadCertificate(config.credentials.coordinator_ca_file));
   api_options.coordinator_authority = station::FormatCertificate(*authority);
-  if (fleet) CODEDLM_RETURN_IF_ERROR(fleet->ExtendApiOptions(api_options));
+  CODEDLM_RETURN_IF_ERROR(ConnectFleetApi(fleet.get(), channels, api_options));
   const PeriodicTimer generation_timer(control_loop, kGenerationSaveInterval, [&] {
     if (log->CheckStoreAccess().IsOk()) store->SaveGenerations(ListCoordinatorGenerations(*log));
   });

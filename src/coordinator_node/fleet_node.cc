@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "api/continuation.h"
+#include "station/certificates.h"
 
 namespace codedlm::coordinator_node {
 namespace {
@@ -10,7 +11,8 @@ namespace {
 enum FleetChannel : uint8_t {
   kJobChannel,
   kPeerHealthChannel,
-  kRegistryChannel,  // Only in a cooperative, and so the last.
+  kRegistryChannel,  // This and the later ones exist only in a cooperative.
+  kPeerLibraryChannel,
   kFleetChannelCount
 };
 
@@ -88,7 +90,22 @@ void FleetNode::ConnectStation(coordinator::RequestLog& log, coordinator::Health
       [this](const std::string& name) { return registry_->IsStationRemoved(name); });
 }
 
+Status FleetNode::ConnectLibrary(const station::CoordinatorConfig& config,
+                                 Transport& coordinators) {
+  if (!registry_) return {};
+  CODEDLM_ASSIGN_OR_RETURN(auto public_key, station::ReadPublicKey(config.cooperative_key_file));
+  library_worker_ = std::make_unique<WorkerPool>(loop_, 1);
+  library_ = std::make_unique<library::LibraryReplica>(
+      config.data_directory / "library", std::move(public_key), loop_, *library_worker_);
+  library_->AddTransport(coordinators);
+  library_->AddTransport(channels_.GetChannel(kPeerLibraryChannel), [this](uint32_t peer_index) {
+    return registry_->IsMemberStation(links_.GetPeerNames().at(peer_index));
+  });
+  return {};
+}
+
 Status FleetNode::ExtendApiOptions(api::ApiOptions& options) {
+  options.library = library_.get();
   options.registry = registry_.get();
   options.find_station_authority = [this](const std::string& name) {
     const station::PeerStation* peer = links_.FindPeer(name);

@@ -5,9 +5,11 @@
 
 #include "api/api_options.h"
 #include "base/gated_transport.h"
+#include "base/worker_pool.h"
 #include "coordinator/fleet/fleet_generator.h"
 #include "coordinator/health/health_exchange.h"
 #include "coordinator/registry/registry_replica.h"
+#include "library/library_replica.h"
 #include "net/transport_multiplexer.h"
 #include "station/peer_station_links.h"
 
@@ -29,6 +31,8 @@ class FleetNode {
   coordinator::FleetGenerator& GetGenerator() { return generator_; }
   // Call before the loop runs.
   void ConnectStation(coordinator::RequestLog& log, coordinator::HealthExchange& health);
+  // Does nothing outside a cooperative. Call after ConnectStation, and before the loop runs.
+  Status ConnectLibrary(const station::CoordinatorConfig& config, Transport& coordinators);
   const std::string& GetStationName() const { return links_.GetStationName(); }
   // Sets the members that concern other stations. Call after ConnectStation.
   Status ExtendApiOptions(api::ApiOptions& options);
@@ -41,6 +45,8 @@ class FleetNode {
   GatedTransport job_channel_;
   coordinator::FleetGenerator generator_;
   std::unique_ptr<coordinator::RegistryReplica> registry_;
+  std::unique_ptr<WorkerPool> library_worker_;
+  std::unique_ptr<library::LibraryReplica> library_;
 };
 
 }  // namespace codedlm::coordinator_node

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "library/document_reader.h"
+#include "library/library_store.h"
+#include "station/cooperative_registry.h"
+
+namespace codedlm::admin {
+
+// The library in a cooperative's directory. `cooperative` must outlive this object.
+class LibraryEditor {
+ public:
+  explicit LibraryEditor(station::CooperativeRegistry& cooperative);
+
+  const proto::LibraryManifest& GetManifest() const { return store_.GetManifest().content; }
+  Status CheckManifestIntact() const;
+
+  // Signs one revision without `removed_names`, and with `added_documents`, each of which replaces
+  // a document with its name. It first takes any later revision from the stations, so that a
+  // directory from a backup deletes no document.
+  Status ChangeDocuments(const std::vector<library::DocumentText>& added_documents,
+                         const std::vector<std::string>& removed_names);
+  // Exchanges the library with one coordinator of each station, and prints the result. Fails if no
+  // station has the revision afterwards, although the cooperative has one.
+  Status SynchronizeLibrary();
+
+ private:
+  // Returns the outcome by the station's name.
+  std::map<std::string, Status> ExchangeWithStations(bool waits_for_index);
+
+  station::CooperativeRegistry& cooperative_;
+  library::LibraryStore store_;
+};
+
+}  // namespace codedlm::admin

@@ -1,0 +1,63 @@
+#include "client/library_search.h"
+
+#include <boost/algorithm/string/replace.hpp>
+#include <thread>
+
+#include "base/utf8.h"
+#include "client/terminal_text.h"
+
+namespace codedlm::client {
+namespace {
+
+constexpr auto kSearchRetryDelay = std::chrono::milliseconds(500);
+// Fits the route's limit even if each byte is escaped.
+constexpr size_t kMaxQueryBytes = 32 << 10;
+
+// A station without a library never gets the search.
+Result<Json> SearchStation(StationClient& client, const net::HttpRequest& request) {
+  CODEDLM_ASSIGN_OR_RETURN(const Json summary, client.FetchJson({.path = "/v1/library"}));
+  if (ConvertToInteger(GetMember(summary, "document_count")).value_or(0) == 0)
+    return Json::object();
+  return client.FetchJson(request);
+}
+
+Result<Json> FetchPassages(StationClient& client, const net::HttpRequest& request) {
+  Result<Json> response = SearchStation(client, request);
+  if (response.GetStatus().GetCode() != StatusCode::kUnavailable) return response;
+  for (const PeerStation& peer : client.SelectOwnPeers()) {
+    StationClient peer_client = client;
+    peer_client.SwitchToPeer(peer);
+    if (Result<Json> body = SearchStation(peer_client, request); body.IsOk()) return body;
+  }
+  return response;
+}
+
+}  // namespace
+
+Result<LibraryPassages> SearchLibrary(StationClient& client, const std::string& question,
+                                      Duration retry_timeout) {
+  const net::HttpRequest request{"POST",
+                                 "/v1/library/search",
+                                 {},
+                                 FormatJson({{"query", TruncateUtf8(question, kMaxQueryBytes)}})};
+  const auto deadline = std::chrono::steady_clock::now() + retry_timeout;
+  Result<Json> response = FetchPassages(client, request);
+  while ((response.GetStatus().GetCode() == StatusCode::kUnavailable ||
+          response.GetStatus().GetCode() == StatusCode::kResourceExhausted) &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kSearchRetryDelay);
+    response = FetchPassages(client, request);
+  }
+  // Version 0.4.0 lacks the route.
+  if (response.GetStatus().GetCode() == StatusCode::kNotFound) return LibraryPassages();
+  CODEDLM_RETURN_IF_ERROR(response.GetStatus());
+  std::string text;
+  for (const Json& passage : GetMember(*response, "passages")) {
+    text += fmt::format("{}, page {}:\n  {}\n", GetText(passage, "document"),
+                        FormatJson(GetMember(passage, "page")),
+                        boost::algorithm::replace_all_copy(GetText(passage, "text"), "\n", "\n  "));
+  }
+  return LibraryPassages{GetText(*response, "prompt_prefix"), ReplaceControlCharacters(text)};
+}
+
+}  // namespace codedlm::client

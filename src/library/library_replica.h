@@ -1,0 +1,86 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/event_loop.h"
+#include "base/task_runner.h"
+#include "base/transport.h"
+#include "library/library_store.h"
+#include "library/passage_index.h"
+
+namespace codedlm::library {
+
+// A coordinator's copy of the library. It tells its peers the installed version, fetches a later
+// one from one of them at a time, and keeps the index current. It belongs to `loop`.
+class LibraryReplica {
+ public:
+  using PeerFilter = std::function<bool(uint32_t peer_index)>;
+
+  // `worker` runs one task at a time, which may block, and must end before `loop` does.
+  LibraryReplica(const std::filesystem::path& directory, std::shared_ptr<EVP_PKEY> public_key,
+                 EventLoop& loop, TaskRunner& worker);
+  ~LibraryReplica();
+
+  // Becomes the handler of `transport`, and ignores the peers that `is_member` refuses. Without
+  // `is_member`, the peers are the coordinators of this station.
+  void AddTransport(Transport& transport, PeerFilter is_member = {});
+
+  // As LibraryStore::ExchangeMessage.
+  void ExchangeMessage(proto::LibraryMessage message,
+                       std::function<void(Result<proto::LibraryMessage>)> on_done);
+
+  // Returns nullopt if there is no library. Fails with kUnavailable until the index is usable, and
+  // while another coordinator of this station has a later revision.
+  Result<std::optional<PassageIndex>> GetIndex() const;
+  // Builds the index again if `error`, which came from PassageIndex, means that it is damaged.
+  void ReportIndexError(const Status& error);
+
+ private:
+  class Link;
+  struct DiskState;
+
+  // What the loop knows of DiskState.
+  struct Snapshot {
+    std::string version;
+    bool has_missing_parts = false;
+    std::string indexed_version;  // Empty while the index is not usable.
+  };
+
+  struct Peer {
+    std::optional<std::string> version;  // Null until it has sent one, which 0.4.0 never does.
+    std::optional<std::string> sent_version;
+    TimePoint request_time;  // Of the last request to it.
+    bool is_being_served = false;
+  };
+
+  // Runs `work` on the worker, and then updates snapshot_ and runs `on_done` on the loop.
+  void RunOnDisk(std::function<void(DiskState&)> work, EventLoop::Task on_done);
+  void RunTick();
+  void UpdateIndex(bool deletes_index);
+  void SelectSource();
+  // Merges `reply`, and sends the next request to the source.
+  void ContinueFetch(Link& link, uint32_t peer_index, proto::LibraryMessage reply);
+  void ServeRequest(Link& link, uint32_t peer_index, proto::LibraryMessage request);
+  void HandleMessage(Link& link, uint32_t peer_index, proto::LibraryMessage message);
+
+  EventLoop& loop_;
+  TaskRunner& worker_;
+  PassageIndex index_;
+  std::shared_ptr<DiskState> disk_;   // Only the worker's tasks use it.
+  std::optional<Snapshot> snapshot_;  // Null until the directory has been read.
+  std::list<Link> links_;
+  std::pair<const Link*, uint32_t> source_;  // The peer that owes a reply, or a null link.
+  TimePoint source_deadline_;
+  TimePoint next_index_time_;
+  bool is_indexing_ = false;
+  bool is_merging_ = false;
+  CallbackGuard guard_;
+  PeriodicTimer timer_;
+};
+
+}  // namespace codedlm::library

@@ -1,0 +1,123 @@
+#include "library/library_replica.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "base/file.h"
+#include "library/library_fixture.h"
+#include "testing/fakes/simulated_network.h"
+#include "testing/fakes/simulated_task_runner.h"
+
+namespace codedlm::library {
+namespace {
+
+using std::chrono::seconds;
+
+class LibraryReplicaTest : public ::testing::Test, protected LibraryFixture {
+ protected:
+  struct Coordinator {
+    Coordinator(LibraryReplicaTest& test, uint32_t id)
+        : loop(test.scheduler_, id),
+          worker(test.scheduler_, loop, test.pool_, {}),
+          transport(test.network_.CreateTransport(loop, {"peers", "peers", {.index = id}})),
+          replica(test.directories_[id].GetPath(), test.key, loop, worker) {
+      replica.AddTransport(*transport,
+                           [&test](uint32_t peer) { return peer != test.outsider_id_; });
+    }
+
+    testing::SimulatedLoop loop;
+    testing::SimulatedTaskRunner worker;
+    std::unique_ptr<Transport> transport;
+    LibraryReplica replica;
+  };
+
+  void StartCoordinator(uint32_t id) { coordinators_[id].emplace(*this, id); }
+
+  // Signs a document of several parts, and copies the revision to the directory of `id`.
+  void SignRevision(const std::string& word, uint32_t id) {
+    SignDocuments({{"a.txt", std::vector<std::string>(300, word + " " + std::string(700, '.'))}});
+    LibraryStore copy(directories_[id].GetPath(), key);
+    proto::LibraryMessage message;
+    while (copy.GetManifest().version != store.GetManifest().version)
+      message = *copy.ExchangeMessage(*store.ExchangeMessage(message));
+  }
+
+  bool HasWord(uint32_t id, const std::string& word) const {
+    const auto index = coordinators_[id]->replica.GetIndex();
+    return index.IsOk() && *index && !(*index)->SearchPassages(word, 1)->passages.empty();
+  }
+
+  bool WaitForWord(uint32_t id, const std::string& word) {
+    for (int step = 0; step < 60 && !HasWord(id, word); ++step) scheduler_.RunFor(seconds(1));
+    return HasWord(id, word);
+  }
+
+  ThreadPool pool_{1};
+  testing::Scheduler scheduler_{1};
+  testing::SimulatedNetwork network_{scheduler_};
+  std::array<TemporaryDirectory, 3> directories_;
+  std::array<std::optional<Coordinator>, 3> coordinators_;
+  uint32_t outsider_id_ = 3;
+};
+
+TEST_F(LibraryReplicaTest, LatestRevisionReachesACoordinatorThroughAnother) {
+  SignRevision("rust", 2);
+  SignRevision("blight", 0);
+  network_.PartitionNodes(0, 2);
+  for (uint32_t id = 0; id < 3; ++id) StartCoordinator(id);
+  ASSERT_TRUE(WaitForWord(2, "blight"));
+  for (uint32_t id = 0; id < 3; ++id) EXPECT_FALSE(HasWord(id, "rust"));
+  EXPECT_EQ(ListReadableEntries(directories_[2].GetPath() / "parts").size(),
+            store.GetManifest().part_digests.size());
+}
+
+TEST_F(LibraryReplicaTest, PausedSourceIsReplacedAndAnOutsiderGetsNothing) {
+  SignRevision("rust", 0);
+  outsider_id_ = 2;
+  for (uint32_t id = 0; id < 3; ++id) StartCoordinator(id);
+  ASSERT_TRUE(WaitForWord(1, "rust"));
+  EXPECT_FALSE(WaitForWord(2, "rust"));
+  coordinators_[2]->loop.PauseTasks();
+  outsider_id_ = 3;
+  scheduler_.RunFor(seconds(1));
+  coordinators_[0]->loop.PauseTasks();
+  coordinators_[2]->loop.ResumeTasks();
+  EXPECT_TRUE(WaitForWord(2, "rust"));
+}
+
+TEST_F(LibraryReplicaTest, DamagedPartAndIndexAreReplaced) {
+  SignRevision("rust", 0);
+  std::filesystem::copy(directories_[0].GetPath(), directories_[1].GetPath(),
+                        std::filesystem::copy_options::recursive);
+  const std::string garbage(5000, 'x');
+  for (const auto& path : {ListReadableEntries(directories_[1].GetPath() / "parts")[0],
+                           directories_[1].GetPath() / "index-1.sqlite"}) {
+    ASSERT_TRUE(WriteFileAtomically(path, {ViewBytes(garbage)}).IsOk());
+  }
+  StartCoordinator(1);
+  scheduler_.RunFor(seconds(20));
+  EXPECT_EQ(coordinators_[1]->replica.GetIndex().GetStatus().GetCode(), StatusCode::kUnavailable);
+  StartCoordinator(0);
+  EXPECT_TRUE(WaitForWord(1, "rust"));
+}
+
+TEST_F(LibraryReplicaTest, StoreRefusesAnEarlierRevisionAndAnotherKey) {
+  SignDocuments({});
+  proto::LibraryMessage message;
+  message.set_signed_manifest(store.GetManifest().signed_bytes);
+  SignDocuments({});
+  EXPECT_FALSE(*store.MergeData(message));
+  EXPECT_EQ(LibraryStore(directory.GetPath(), key).GetManifest().content.revision(), 2);
+
+  LibraryFixture other;
+  for (int count = 0; count < 3; ++count) other.SignDocuments({});
+  message.set_signed_manifest(other.store.GetManifest().signed_bytes);
+  EXPECT_EQ(store.MergeData(message).GetStatus().GetCode(), StatusCode::kPermissionDenied);
+  message.clear_signed_manifest();
+  message.add_parts("unlisted");
+  EXPECT_FALSE(*store.MergeData(message));
+}
+
+}  // namespace
+}  // namespace codedlm::library

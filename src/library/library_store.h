@@ -1,0 +1,89 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/digest.h"
+#include "base/status.h"
+#include "library/library.pb.h"
+
+namespace codedlm::library {
+
+// A part is closed before it exceeds this, so that a frame delays others only briefly.
+inline constexpr size_t kMaxPartBytes = 64 << 10;
+// The manifest must fit in the header of one frame.
+inline constexpr size_t kMaxManifestBytes = 512 << 10;
+inline constexpr size_t kMaxLibraryPageCount = 100'000;
+
+// One revision of the library.
+struct Manifest {
+  proto::LibraryManifest content;
+  std::string signed_bytes;
+  // Empty for revision 0. Compares as the revision does, and breaks a tie by the digest.
+  std::string version;
+  std::set<Digest> part_digests;
+};
+
+// Appends `pages`, which are valid UTF-8, to `parts` as encoded LibraryPart messages. Returns the
+// manifest's entry.
+proto::LibraryManifest::Document EncodeDocument(const std::string& name,
+                                                const std::vector<std::string>& pages,
+                                                std::vector<std::string>& parts);
+
+// One copy of the library, in the operator's directory or on a coordinator:
+//
+//   manifest      the installed revision, with the cooperative's signature
+//   parts/DIGEST  the parts that it lists, and those of a later revision that is being received
+//
+// A manifest is installed once all of its parts are on the disk, and only over an earlier one.
+// The methods block, and one thread at a time may call them.
+class LibraryStore {
+ public:
+  // A manifest file without a valid signature counts as absent, so that another copy replaces it.
+  LibraryStore(std::filesystem::path directory, std::shared_ptr<EVP_PKEY> public_key);
+
+  const Manifest& GetManifest() const { return installed_; }
+  bool HasDamagedManifest() const { return has_damaged_manifest_; }
+  // Whether a part of the installed revision is missing, or was found to be damaged.
+  bool HasMissingParts() const { return !ListMissingParts(installed_, 1).empty(); }
+  // Deletes a part that fails its digest, so that it is requested again.
+  Result<std::string> ReadPart(const Digest& digest);
+
+  // Installs the next revision, with `documents`. `new_parts` are those that this copy lacks.
+  Status SignRevision(EVP_PKEY& signing_key,
+                      const std::vector<proto::LibraryManifest::Document>& documents,
+                      const std::vector<std::string>& new_parts, int64_t unix_seconds);
+
+  // Merges the manifest and the parts of `message`, ignoring those that are not needed. Fails if
+  // the cooperative has not signed the manifest. Returns whether any was new.
+  Result<bool> MergeData(const proto::LibraryMessage& message);
+  // Adds the data that `request` asks for to `reply`, as far as this copy has it.
+  void AddRequestedData(const proto::LibraryMessage& request, proto::LibraryMessage& reply);
+  // Adds the next requests for a copy with `peer_version` to `message`. Returns whether it has any.
+  bool AddRequests(const std::string& peer_version, size_t max_part_count,
+                   proto::LibraryMessage& message) const;
+  // The three steps above, for one message of the exchange between the operator and a coordinator.
+  Result<proto::LibraryMessage> ExchangeMessage(const proto::LibraryMessage& message);
+
+ private:
+  Result<Manifest> ParseManifest(std::string signed_bytes) const;
+  std::filesystem::path GetPartFile(const Digest& digest) const;
+  std::vector<Digest> ListMissingParts(const Manifest& manifest, size_t max_count) const;
+  bool IsPartListed(const Digest& digest) const;
+  Status InstallCompleteManifest();
+
+  std::filesystem::path directory_;
+  std::shared_ptr<EVP_PKEY> public_key_;
+  Manifest installed_;
+  bool has_damaged_manifest_ = false;
+  std::map<std::string, Manifest> pending_manifests_;  // Later than installed_, by version.
+  std::set<Digest> stored_parts_;
+};
+
+}  // namespace codedlm::library

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+// Passages, and their canonical text in a prompt.
+
+namespace codedlm::library {
+
+inline constexpr size_t kMaxPassageBytes = 800;
+
+struct Passage {
+  std::string document_name;
+  uint32_t page = 0;  // From 1.
+  std::string text;   // Has no empty line.
+};
+
+// Returns the passages of a page with the valid UTF-8 `page_text`. Their words are those of the
+// page, in order, and each has at most kMaxPassageBytes.
+std::vector<std::string> SplitPage(std::string_view page_text);
+
+// Returns the document's name, the page and the text, followed by an empty line.
+std::string FormatPassage(const Passage& passage);
+// Returns the text with which a user's message starts, which is empty without passages.
+std::string FormatPromptPrefix(std::span<const Passage> passages);
+
+// Precedes the results of FormatPassage in FormatPromptPrefix.
+inline constexpr std::string_view kPromptHeader =
+    "Passages from the cooperative's library follow. Use those that apply, name their document and "
+    "page, and answer in the language of the question.\n\n";
+
+}  // namespace codedlm::library
