@@ -4,12 +4,14 @@
 namespace codedlm::api {
 namespace {
 
-// No inline or outside code can run. Connections may go to the other coordinators.
+// No inline code can run, and from other origins only this program's PDF.js. Connections may go to
+// the other coordinators.
 std::string FormatSecurityPolicy(const station::CoordinatorConfig& config) {
   return fmt::format(
-      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self' "
+      "default-src 'none'; script-src 'self'{}; style-src 'self'; img-src 'self'; connect-src "
+      "'self' "
       "{}; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
-      config.use_https ? "https:" : "http:");
+      GetScriptHashSources(), config.use_https ? "https:" : "http:");
 }
 
 }  // namespace

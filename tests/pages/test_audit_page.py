@@ -58,3 +58,21 @@ def test_failed_answer_is_shown_beside_the_right_one_with_its_receipt(
     ]:
         result = run_verify(export | {"turns": [export["turns"][0] | edit]}, tiny_model, tmp_path)
         assert (result.returncode, cause in result.stdout) == (1, True)
+
+
+def test_export_with_an_attachment_is_verified(page, launch_station, tiny_model, tmp_path):
+    open_page(page, launch_station(*SMALL_STATION).replicas[0])
+    fix_answer_length(page, 8)
+    plots = {"name": "plots.csv", "mimeType": "", "buffer": b"North,2 ha"}
+    page.locator("#files").set_input_files(plots)
+    expect(page.locator("#attachments span")).to_have_text("plots.csv")
+    complete_turn(page, "Area?")
+    expect(page.get_by_role("button", name="Receipt")).to_be_visible()
+    export = download_json(page, "Export")
+    assert run_verify(export, tiny_model, tmp_path).returncode == 0
+    for edit in [
+        {"attachments": [{"name": "plots.csv", "text": "North,3 ha"}]},
+        {"passages": [{"document": "a.pdf", "page": 1, "text": "2 ha"}]},
+    ]:
+        result = run_verify(export | {"turns": [export["turns"][0] | edit]}, tiny_model, tmp_path)
+        assert (result.returncode, "not in its receipt" in result.stdout) == (1, True)

@@ -7,7 +7,7 @@ function(embed_asset path file media_type)
     set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
   endif()
   string(APPEND asset_initializers
-         "{\"${path}\", \"${media_type}\", R\"asset(${content})asset\"},\n")
+         "{\"${path}\", \"${media_type}\", R\"asset(${content})asset\"sv},\n")
   set(asset_initializers "${asset_initializers}" PARENT_SCOPE)
   set(asset_paths "${asset_paths}\"${path}\", " PARENT_SCOPE)
 endfunction()
@@ -23,9 +23,27 @@ foreach(script IN LISTS scripts)
   embed_asset(/assets/${script} ${script} text/javascript)
 endforeach()
 
+# A page takes PDF.js from any coordinator, and the browser checks it against these digests.
+set(pdf_directory /usr/share/javascript/pdf/build)
+set(pdf_scripts pdf.js pdf.worker.js)
+foreach(script IN LISTS pdf_scripts)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${pdf_directory}/${script})
+  execute_process(COMMAND openssl dgst -sha256 -binary ${pdf_directory}/${script}
+                  COMMAND openssl base64 -A
+                  OUTPUT_VARIABLE digest OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+  string(APPEND pdf_script_entries "[\"/vendor/${script}\", \"sha256-${digest}\"], ")
+  string(APPEND script_hash_sources " 'sha256-${digest}'")
+endforeach()
+file(CONFIGURE OUTPUT pdf_scripts.js CONTENT "export const PDF_SCRIPTS = [@pdf_script_entries@];" @ONLY)
+embed_asset(/assets/pdf_scripts.js ${CMAKE_CURRENT_BINARY_DIR}/pdf_scripts.js text/javascript)
+
 string(SHA256 asset_digest "${asset_initializers}")
 configure_file(service_worker.js.in service_worker.js @ONLY)
 embed_asset(/service_worker.js ${CMAKE_CURRENT_BINARY_DIR}/service_worker.js text/javascript)
+# These follow the service worker's list, so a browser loads them only to read a PDF.
+foreach(script IN LISTS pdf_scripts)
+  embed_asset(/vendor/${script} ${pdf_directory}/${script} text/javascript)
+endforeach()
 
 configure_file(page_assets.cc.in ${PROJECT_BINARY_DIR}/generated/page_assets.cc @ONLY)
 target_sources(codedlm_pages PRIVATE ${PROJECT_BINARY_DIR}/generated/page_assets.cc)

@@ -9,6 +9,7 @@ import {translate} from "./translator.js";
 const SILENCE_TIMEOUT_MS = 2500;
 const RETRY_DELAY_MS = 500;
 const MAX_TOKEN_COUNT = 1024;
+const MAX_QUERY_LENGTH = 32768;
 // A locked phone closes its stream, and the station must go on until the answer is complete.
 const UNREAD_DELAY_S = 1800;
 
@@ -17,6 +18,18 @@ async function fetchSampling(route) {
   const [model] = (await route.fetchJson("/v1/models")).data;
   const {temperature = 0.7, top_p = 0.95} = model.request_defaults ?? {};
   return {temperature, top_p, max_tokens: MAX_TOKEN_COUNT};
+}
+
+async function searchLibrary(route, question) {
+  try {
+    const body = {query: question.slice(0, MAX_QUERY_LENGTH)};
+    const {passages, prompt_prefix} = await route.fetchJson("/v1/library/search", {method: "POST", body});
+    return {passages, promptPrefix: prompt_prefix};
+  } catch (error) {
+    // A coordinator of version 0.4.0 lacks the route.
+    if (error.status === 404) return {passages: [], promptPrefix: ""};
+    throw error;
+  }
 }
 
 // Returns undefined for an unknown phase.
@@ -110,6 +123,7 @@ async function readFromCurrentCoordinator(client, route, conversation, onChange)
   const turn = conversation.turns.at(-1);
   const request = turn.requests.at(-1);
   request.sampling ??= await fetchSampling(route);
+  if (turn.library === null) turn.library = await searchLibrary(route, turn.question);
   const controller = new AbortController();
   const startTimer = (milliseconds) => setTimeout(() => controller.abort(new Error("no response")), milliseconds);
   let timer = startTimer(REQUEST_TIMEOUT_MS);
@@ -173,6 +187,8 @@ export async function readAnswer(client, conversation, onChange) {
     } catch (error) {
       if (error.code === "context_length_exceeded" && hasHistory(conversation)) {
         dropOldestTurns(conversation);
+      } else if (error.code === "context_length_exceeded" && turn.library?.promptPrefix && !turn.requests[0].id) {
+        turn.library = {passages: [], promptPrefix: "", isDropped: true};
       } else if (error instanceof ApiError || turn.isStopRequested) {
         Object.assign(turn, {outcome: "incomplete", notice: error.message});
         if (turn.isStopRequested && turn.requests.at(-1).id) cancelRequest(client, turn.requests.at(-1));

@@ -1,6 +1,7 @@
 import {readAnswer} from "./answer.js";
+import {AttachmentPicker} from "./attachment_picker.js";
 import {followAudits} from "./audit.js";
-import {sleep} from "./client.js";
+import {sleep, tryStoreItem} from "./client.js";
 import {addTurn, continueLastTurn, createConversation, getOpenTurn, retryLastTurn} from "./conversation.js";
 import {exportConversation} from "./conversation_export.js";
 import {ConversationStore} from "./conversation_store.js";
@@ -10,6 +11,8 @@ import {translate, translateDocument} from "./translator.js";
 import {TurnView, createButton} from "./turn_view.js";
 
 const SHOWN_ID_ITEM = "codedlm.shown-conversation";
+// While it exists, a page that loads during an outage searches the library of a peer station.
+const HAS_LIBRARY_ITEM = "codedlm.has-library";
 const SCROLL_MARGIN_PX = 8;
 const MAX_TITLE_LENGTH = 80;
 const PEER_UPDATE_PERIOD_MS = 60_000;
@@ -17,19 +20,21 @@ const PEER_UPDATE_PERIOD_MS = 60_000;
 translateDocument();
 const client = await signIn();
 const store = new ConversationStore(handleReplacedConversation);
+const picker = new AttachmentPicker(client, () => shownConversation);
 const pane = getElement("history");
 let shownConversation;
 let turnViews = [];
 let isFollowingAnswer = true;
 let lastScrollTop = 0;
 let isTurnRefused = false;
+let hasLibrary = localStorage.getItem(HAS_LIBRARY_ITEM) !== null;
 
 const TURN_ACTIONS = {
   onContinue: () => startAnswer(continueLastTurn),
   onRetry: () =>
     startAnswer((conversation) => {
       deleteReceipts(conversation.turns.at(-1).requests);
-      retryLastTurn(conversation);
+      retryLastTurn(conversation, isLibraryUsed());
     }),
   onEdit: () => {
     const input = getElement("question");
@@ -37,6 +42,18 @@ const TURN_ACTIONS = {
     input.focus();
   },
 };
+
+function isLibraryUsed() {
+  return hasLibrary && getElement("uses-library").checked;
+}
+
+// Keeps the known state if no coordinator answers.
+async function updateLibraryOption() {
+  const summary = await client.fetchJson("/v1/library").catch(() => null);
+  if (summary) hasLibrary = summary.document_count > 0;
+  hasLibrary ? tryStoreItem(HAS_LIBRARY_ITEM, "") : localStorage.removeItem(HAS_LIBRARY_ITEM);
+  getElement("library-option").hidden = !hasLibrary;
+}
 
 function scrollToAnswer() {
   if (!isFollowingAnswer) return;
@@ -75,6 +92,7 @@ function renderConversation() {
 function showConversation(conversation = createConversation()) {
   shownConversation = conversation;
   sessionStorage.setItem(SHOWN_ID_ITEM, conversation.id);
+  picker.renderFiles();
   turnViews = [];
   getElement("turns").replaceChildren();
   renderConversation();
@@ -109,8 +127,8 @@ function handleReplacedConversation(id) {
 }
 
 // `openTurn` gives the shown conversation an open turn. A turn that could not be saved is not started.
-function startAnswer(openTurn, question = "") {
-  isTurnRefused = !store.hasCapacityForTurn(question);
+function startAnswer(openTurn, input = "") {
+  isTurnRefused = !store.hasCapacityForTurn(input);
   if (isTurnRefused) return renderConversation();
   openTurn(shownConversation);
   store.saveRevision(shownConversation);
@@ -124,8 +142,13 @@ function submitQuestion(event) {
   event.preventDefault();
   const input = getElement("question");
   if (getOpenTurn(shownConversation) || !input.value.trim()) return;
-  startAnswer((conversation) => addTurn(conversation, input.value), input.value);
-  if (!isTurnRefused) input.value = "";
+  const attachments = picker.getAttachments();
+  if (!attachments) return;
+  const sources = {attachments, usesLibrary: isLibraryUsed()};
+  startAnswer((conversation) => addTurn(conversation, input.value, sources), [input.value, attachments]);
+  if (isTurnRefused) return;
+  input.value = "";
+  picker.clearFiles();
 }
 
 function getTitle({turns}) {
@@ -167,10 +190,10 @@ async function discoverStation() {
   for (;;) {
     try {
       const {model, notice} = await client.fetchStatus();
-      await client.updatePeers();
+      await Promise.all([client.updatePeers(), updateLibraryOption()]);
       getElement("model").textContent = translate`Model: ${model.name}`;
       getElement("notice").textContent = notice;
-      setInterval(() => client.updatePeers(), PEER_UPDATE_PERIOD_MS);
+      setInterval(() => client.updatePeers().then(updateLibraryOption), PEER_UPDATE_PERIOD_MS);
       return;
     } catch (error) {
       getElement("model").textContent = translate`The station is unreachable (${error.message})`;
@@ -209,6 +232,7 @@ const resizeObserver = new ResizeObserver(scrollToAnswer);
 resizeObserver.observe(pane);
 resizeObserver.observe(getElement("turns"));
 
+getElement("library-option").hidden = !hasLibrary;
 discoverStation();
 const shownId = sessionStorage.getItem(SHOWN_ID_ITEM);
 showConversation(store.findConversation(shownId) ?? store.listConversations()[0]);

@@ -42,6 +42,10 @@ export class StationClient {
     return this.#origins.length;
   }
 
+  get origins() {
+    return this.#origins;
+  }
+
   get origin() {
     return this.#origins[this.#originIndex];
   }

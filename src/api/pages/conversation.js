@@ -4,6 +4,8 @@
 //
 // A turn has:
 //   question, answer, reasoning   the text so far
+//   attachments                   if any: each file's `name`, `text`, `tokenCount` and `unreadablePages`
+//   library                       if it is used: null until the search, and then its `passages` and `promptPrefix`
 //   requests                      the request that began the answer, and one for each continuation
 //   outcome                       null, "stop", "length" or "incomplete"
 //   notice                        why the answer is waiting or incomplete
@@ -69,14 +71,17 @@ function addRequest(turn, firstTurnIndex) {
   Object.assign(turn, {outcome: null, notice: translate`Sending`, isStopRequested: false});
 }
 
-export function addTurn({turns}, question) {
+export function addTurn({turns}, question, {attachments = [], usesLibrary}) {
   const turn = {question, answer: "", reasoning: "", requests: []};
+  if (attachments.length > 0) turn.attachments = attachments;
+  if (usesLibrary) turn.library = null;
   addRequest(turn, turns.findLast(isUsableAsHistory)?.requests.at(-1).firstTurnIndex ?? 0);
   turns.push(turn);
 }
 
-export function retryLastTurn(conversation) {
-  addTurn(conversation, conversation.turns.pop().question);
+export function retryLastTurn(conversation, usesLibrary) {
+  const {question, attachments} = conversation.turns.pop();
+  addTurn(conversation, question, {attachments, usesLibrary});
 }
 
 export function continueLastTurn({turns}) {
@@ -125,23 +130,43 @@ export function hasHistory(conversation) {
 // text. A prompt with a new start is computed again in full, so large steps save time later.
 export function dropOldestTurns(conversation) {
   const history = listHistory(conversation);
-  const sizes = history.map(({question, answer}) => question.length + answer.length);
+  const sizes = history.map((turn) => formatQuestion(turn, []).length + turn.answer.length);
   let remainingSize = sizes.reduce((sum, size) => sum + size) / 2;
   const lastDroppedTurn = history.filter((_, index) => (remainingSize -= sizes[index]) >= 0).at(-1) ?? history[0];
   const {turns} = conversation;
   turns.at(-1).requests.at(-1).firstTurnIndex = turns.indexOf(lastDroppedTurn) + 1;
 }
 
+export function listAttachments({turns}) {
+  return turns.flatMap(({attachments}) => attachments ?? []);
+}
+
+export function formatAttachment({name, text}) {
+  return `[File: ${name}]\n${text}\n[End of file: ${name}]\n\n`;
+}
+
+// The passages come first, because users share the cache only of library text at a prompt's start.
+function formatQuestion({library, question}, attachments) {
+  return (library?.promptPrefix ?? "") + attachments.map(formatAttachment).join("") + question;
+}
+
+// A question also carries the attachments of the turns before it that the prompt leaves out.
+function listMessages(conversation) {
+  const {turns} = conversation;
+  const history = listHistory(conversation);
+  const attachments = [];
+  return turns.flatMap((turn) => {
+    attachments.push(...(turn.attachments ?? []));
+    if (turn !== turns.at(-1) && !history.includes(turn)) return [];
+    const question = {role: "user", content: formatQuestion(turn, attachments.splice(0))};
+    return turn === turns.at(-1) ? [question] : [question, {role: "assistant", content: turn.answer}];
+  });
+}
+
 // Returns the prompt of the last turn's last request, as members of a chat completion's body.
 export function formatPrompt(conversation) {
-  const {question, answer, reasoning} = conversation.turns.at(-1);
-  const messages = [
-    ...listHistory(conversation).flatMap((turn) => [
-      {role: "user", content: turn.question},
-      {role: "assistant", content: turn.answer},
-    ]),
-    {role: "user", content: question},
-  ];
+  const {answer, reasoning} = conversation.turns.at(-1);
+  const messages = listMessages(conversation);
   if (!answer && !reasoning) return {messages};
   const reply = answer ? {content: answer, reasoning_content: reasoning} : {content: `<think>\n${reasoning}`};
   return {messages: [...messages, {role: "assistant", ...reply}], continue_final_message: true};

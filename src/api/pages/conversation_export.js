@@ -38,10 +38,12 @@ export function downloadJson(fileName, text) {
   createElement("a", {href, download: fileName}).click();
 }
 
-async function formatTurn({question, reasoning, answer, outcome, notice, requests}, records) {
+async function formatTurn({question, attachments = [], library, reasoning, answer, outcome, notice, requests}, records) {
   const acknowledged = requests.filter(({id}) => id);
   return {
     question,
+    ...(attachments.length > 0 && {attachments: attachments.map(({name, text}) => ({name, text}))}),
+    ...(library?.passages.length > 0 && {passages: library.passages}),
     reasoning,
     answer,
     outcome,

@@ -51,11 +51,11 @@ export class ConversationStore {
     return this.#unsavedIds.size > 0;
   }
 
-  // Whether the storage can hold `question`, its answer, and all changes that are not saved yet.
-  hasCapacityForTurn(question) {
+  // Whether the storage can hold `input`, its answer, and all changes that are not saved yet.
+  hasCapacityForTurn(input) {
     this.#writeUnsavedConversations();
     if (this.hasUnsavedChanges) return false;
-    const hasCapacity = tryStoreItem(CAPACITY_PROBE_ITEM, JSON.stringify(question) + "\u0100".repeat(RESERVED_ANSWER_LENGTH));
+    const hasCapacity = tryStoreItem(CAPACITY_PROBE_ITEM, JSON.stringify(input) + "\u0100".repeat(RESERVED_ANSWER_LENGTH));
     localStorage.removeItem(CAPACITY_PROBE_ITEM);
     return hasCapacity;
   }

@@ -13,5 +13,7 @@ struct PageAsset {
 
 // Returns the web pages' files, which the build embeds from this directory.
 std::span<const PageAsset> ListPageAssets();
+// Returns the digests of the outside libraries, each after a space, for a security policy.
+std::string_view GetScriptHashSources();
 
 }  // namespace codedlm::api

@@ -134,4 +134,94 @@ export const TRANSLATIONS = {
     "Este navegador tem conversas de outra chave. Mantenha-as se esta for sua nova chave. Exclua-as se forem de outra pessoa.",
     "Ce navigateur contient des discussions d'une autre clé. Conservez-les s'il s'agit de votre nouvelle clé. Supprimez-les si elles appartiennent à quelqu'un d'autre.",
   ],
+  "Attach a file": ["Adjuntar un archivo", "Anexar um arquivo", "Joindre un fichier"],
+  "Search the library": ["Buscar en la biblioteca", "Pesquisar na biblioteca", "Chercher dans la bibliothèque"],
+  "Remove": ["Quitar", "Remover", "Retirer"],
+  "Reading {}": ["Leyendo {}", "Lendo {}", "Lecture de {}"],
+  "{}, page {}": ["{}, página {}", "{}, página {}", "{}, page {}"],
+  "{} (left out, without readable text: pages {})": [
+    "{} (omitidas, sin texto legible: páginas {})",
+    "{} (omitidas, sem texto legível: páginas {})",
+    "{} (omises, sans texte lisible : pages {})",
+  ],
+  "The model was given these passages of the library:": [
+    "El modelo recibió estos pasajes de la biblioteca:",
+    "O modelo recebeu estes trechos da biblioteca:",
+    "Le modèle a reçu ces passages de la bibliothèque :",
+  ],
+  "The library has no passage for this question.": [
+    "La biblioteca no tiene ningún pasaje para esta pregunta.",
+    "A biblioteca não tem nenhum trecho para esta pergunta.",
+    "La bibliothèque n'a aucun passage pour cette question.",
+  ],
+  "The library's passages did not fit the model's context, and were left out.": [
+    "Los pasajes de la biblioteca no cabían en el contexto del modelo y se omitieron.",
+    "Os trechos da biblioteca não couberam no contexto do modelo e foram omitidos.",
+    "Les passages de la bibliothèque dépassaient le contexte du modèle et ont été omis.",
+  ],
+  "The file is larger than {} MB.": [
+    "El archivo supera los {} MB.",
+    "O arquivo tem mais de {} MB.",
+    "Le fichier dépasse {} Mo.",
+  ],
+  "The file has too much text for the model. Attach a part of it.": [
+    "El archivo tiene demasiado texto para el modelo. Adjunte una parte.",
+    "O arquivo tem texto demais para o modelo. Anexe uma parte.",
+    "Le fichier contient trop de texte pour le modèle. Joignez-en une partie.",
+  ],
+  "The file has {} tokens, and this chat has room for {}. Attach a part of it, or start a new chat.": [
+    "El archivo tiene {} tokens y en este chat caben {}. Adjunte una parte o empiece un chat nuevo.",
+    "O arquivo tem {} tokens, e nesta conversa cabem {}. Anexe uma parte ou comece uma nova conversa.",
+    "Le fichier compte {} jetons, et cette discussion peut en contenir {}. Joignez-en une partie ou ouvrez une nouvelle discussion.",
+  ],
+  "The file has no text.": [
+    "El archivo no tiene texto.",
+    "O arquivo não tem texto.",
+    "Le fichier ne contient pas de texte.",
+  ],
+  "The file is damaged. Save or download it again.": [
+    "El archivo está dañado. Guárdelo o descárguelo de nuevo.",
+    "O arquivo está danificado. Salve-o ou baixe-o novamente.",
+    "Le fichier est endommagé. Enregistrez-le ou téléchargez-le à nouveau.",
+  ],
+  "The file is encrypted. Attach a copy without a password.": [
+    "El archivo está cifrado. Adjunte una copia sin contraseña.",
+    "O arquivo está criptografado. Anexe uma cópia sem senha.",
+    "Le fichier est chiffré. Joignez une copie sans mot de passe.",
+  ],
+  "The PDF has no readable text. If it is scanned, it needs text recognition (OCR) first.": [
+    "El PDF no tiene texto legible. Si está escaneado, necesita antes un reconocimiento de texto (OCR).",
+    "O PDF não tem texto legível. Se foi digitalizado, precisa antes de reconhecimento de texto (OCR).",
+    "Le PDF ne contient pas de texte lisible. S'il est numérisé, il lui faut d'abord une reconnaissance de texte (OCR).",
+  ],
+  "This kind of file cannot be read. Save it as PDF, DOCX, CSV or text.": [
+    "Este tipo de archivo no se puede leer. Guárdelo como PDF, DOCX, CSV o texto.",
+    "Este tipo de arquivo não pode ser lido. Salve-o como PDF, DOCX, CSV ou texto.",
+    "Ce type de fichier ne peut pas être lu. Enregistrez-le en PDF, DOCX, CSV ou texte.",
+  ],
+  "The file's encoding is unknown. Save it as UTF-8.": [
+    "Se desconoce la codificación del archivo. Guárdelo como UTF-8.",
+    "A codificação do arquivo é desconhecida. Salve-o como UTF-8.",
+    "L'encodage du fichier est inconnu. Enregistrez-le en UTF-8.",
+  ],
+  "no coordinator has sent the PDF reader": [
+    "ningún coordinador envió el lector de PDF",
+    "nenhum coordenador enviou o leitor de PDF",
+    "aucun coordinateur n'a envoyé le lecteur de PDF",
+  ],
+  "The file could not be attached ({}). Try again.": [
+    "No se pudo adjuntar el archivo ({}). Inténtelo de nuevo.",
+    "Não foi possível anexar o arquivo ({}). Tente novamente.",
+    "Le fichier n'a pas pu être joint ({}). Réessayez.",
+  ],
+  "Wait for this file, or remove it, before you send the question.": [
+    "Espere a este archivo o quítelo antes de enviar la pregunta.",
+    "Aguarde este arquivo ou remova-o antes de enviar a pergunta.",
+    "Attendez ce fichier ou retirez-le avant d'envoyer la question.",
+  ],
+  "Remove this file to send the question.": [
+    "Quite este archivo para enviar la pregunta.",
+    "Remova este arquivo para enviar a pergunta.",
+    "Retirez ce fichier pour envoyer la question.",
+  ],
 };

@@ -49,9 +49,32 @@ function describeDroppedTurns({requests}) {
     : translate`This chat exceeds the model's context, so the ${count} oldest turns were dropped from the prompt.`;
 }
 
-function createQuestionElement(question) {
+function createSourceElement(title, text) {
+  return createElement(
+    "details",
+    {className: "source"},
+    createElement("summary", {dir: "auto"}, title),
+    createElement("div", {className: "question-text", dir: "auto"}, text),
+  );
+}
+
+export function describeAttachment({name, unreadablePages}) {
+  return unreadablePages ? translate`${name} (left out, without readable text: pages ${unreadablePages})` : name;
+}
+
+function listPassageElements({passages, isDropped}) {
+  if (isDropped) return [translate`The library's passages did not fit the model's context, and were left out.`];
+  if (passages.length === 0) return [translate`The library has no passage for this question.`];
+  return [
+    translate`The model was given these passages of the library:`,
+    ...passages.map(({document, page, text}) => createSourceElement(translate`${document}, page ${page}`, text)),
+  ];
+}
+
+function createQuestionElement({question, attachments = []}) {
   const text = createElement("div", {className: "question-text", dir: "auto"}, question);
-  const element = createElement("div", {className: "question"}, text);
+  const files = attachments.map((file) => createSourceElement(describeAttachment(file), file.text));
+  const element = createElement("div", {className: "question"}, ...files, text);
   if (question.length > MAX_SHORT_QUESTION_LENGTH || question.split("\n").length > MAX_SHORT_QUESTION_LINE_COUNT) {
     text.classList.add("collapsed");
     const toggleText = ({target}) => {
@@ -81,6 +104,8 @@ export class TurnView {
     createElement("summary", {}, translate`The answer that failed`),
     this.#failedText,
   );
+  #passages = createElement("div", {className: "passages note"});
+  #renderedLibrary;
   #buttons;
   #card;
 
@@ -94,17 +119,19 @@ export class TurnView {
       edit: createButton(translate`Edit`, onEdit),
     };
     const actions = createElement("div", {className: "turn-actions"}, ...Object.values(this.#buttons));
-    const notes = [this.#badge, this.#audit, this.#failedAnswers, this.#droppedTurns];
+    const notes = [this.#passages, this.#badge, this.#audit, this.#failedAnswers, this.#droppedTurns];
     this.#card = createElement("div", {}, this.#reasoning, this.#answerText, ...notes, actions);
-    this.element = createElement("article", {className: "turn"}, createQuestionElement(turn.question), this.#card);
+    this.element = createElement("article", {className: "turn"}, createQuestionElement(turn), this.#card);
   }
 
   renderTurn(isLastTurn) {
-    const {answer, reasoning, outcome, requests, failedAnswers} = this.turn;
+    const {answer, reasoning, outcome, requests, failedAnswers, library} = this.turn;
     const hasFailed = hasFailedAudit(this.turn);
     const [tone, description] = describeTurn(this.turn);
     renderMarkdown(this.#reasoningText, reasoning, answer !== "");
     renderMarkdown(this.#answerText, answer, outcome === "stop");
+    if (library && library !== this.#renderedLibrary) this.#passages.replaceChildren(...listPassageElements(library));
+    this.#renderedLibrary = library;
     this.#reasoning.hidden = !reasoning;
     this.#droppedTurns.textContent = describeDroppedTurns(this.turn);
     this.#card.className = `answer card stack ${hasFailed ? "incomplete audit-failed" : tone}`;
