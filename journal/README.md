@@ -134,6 +134,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [promise-check](promise-check.md): the independent check of the promises
 - [merged-lanes-check](merged-lanes-check.md): An independent check of merged lanes, the narrow cache and the TLS records
 - [independent-tests](independent-tests.md): what the testers before version 0.4.0 tried, and what nobody has run
+- [documents](documents.md): attachments, and the cooperative's library
 - [field-tests](field-tests.md): independent tests of attrition and continuations
 - [comparable-runs](comparable-runs.md): stalls per second, rooflines, and long sessions on few layers
 - [real-boards](real-boards.md): frequency, memory, ports, and the cost of each step on ARM
