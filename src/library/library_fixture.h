@@ -18,6 +18,7 @@ struct LibraryFixture {
   void SignDocuments(const std::map<std::string, std::vector<std::string>>& pages_by_name) {
     std::vector<proto::LibraryManifest::Document> documents;
     std::vector<std::string> parts;
+    documents.reserve(pages_by_name.size());
     for (const auto& [name, pages] : pages_by_name)
       documents.push_back(EncodeDocument(name, pages, parts));
     CODEDLM_CHECK(store.SignRevision(*key, documents, parts, 0).IsOk());

@@ -84,7 +84,7 @@ void LibraryReplica::ExchangeMessage(proto::LibraryMessage message,
                 DiskState& disk) { *reply = disk.store->ExchangeMessage(message); },
             [this, reply, on_done = std::move(on_done)] {
               RunTick();
-              on_done(**std::move(reply));
+              on_done(std::move(**reply));
             });
 }
 

@@ -7,7 +7,12 @@ import pytest
 from page_support import assert_no_horizontal_overflow, complete_turn, fix_answer_length
 from playwright.sync_api import expect
 
-from cooperative_support import cut_power, restore_power, run_cooperative_command
+from cooperative_support import (
+    cut_power,
+    restore_power,
+    run_cooperative_command,
+    start_cooperative,
+)
 from document_files import SCANNED_PAGE, encrypt_pdf, make_docx, make_pdf
 from load_tool.api_client import ApiClient, HttpStatusError
 from load_tool.checker import compute_reference_answers
@@ -150,3 +155,20 @@ def test_library_reaches_every_coordinator_and_serves_through_failures(
         assert compute_reference_answers(tiny_model, [record["request"]]) == [record["token_ids"]]
         record = json.loads(run_command(*ask, "--no-library", question))
         assert b"copper" not in bytes(record["request"]["prompt"])
+
+
+def test_page_of_a_dark_station_uses_a_peer_for_passages_and_files(page, tiny_model, tmp_path):
+    directory = tmp_path / "cooperative"
+    with start_cooperative(tiny_model, directory, {"north": (), "south": ()}) as ((north, _), key):
+        (tmp_path / "rust.txt").write_text(RUST_TEXT)
+        assert run_library_command(directory, "add", tmp_path / "rust.txt").returncode == 0
+        page.goto(f"{north.replicas[0].url}/#key={key}")
+        expect(page.locator("#model")).to_contain_text("Model: ")
+        cut_power(north)
+        plots = {"name": "plots.pdf", "mimeType": "", "buffer": make_pdf(["North, 2 ha"])}
+        page.locator("#files").set_input_files(plots)
+        expect(page.locator("#attachments span")).to_have_text("plots.pdf")
+        fix_answer_length(page, 8)
+        content = complete_turn(page, "Rust?")["messages"][0]["content"]
+        assert content.index(RUST_TEXT) < content.index("North, 2 ha") < content.index("Rust?")
+        restore_power(north)

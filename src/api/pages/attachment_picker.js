@@ -1,5 +1,6 @@
 // The files that the user has chosen for the next question.
 
+import {ApiError} from "./client.js";
 import {formatAttachment, listAttachments} from "./conversation.js";
 import {FileError} from "./file_error.js";
 import {readFile} from "./file_reader.js";
@@ -81,17 +82,34 @@ export class AttachmentPicker {
     );
   }
 
+  #listPeerOrigins() {
+    return this.#client.peers.flatMap(({urls}) => urls);
+  }
+
+  // Falls back to the peer stations, as the question will.
+  async #fetchJson(path, options) {
+    try {
+      return await this.#client.fetchJson(path, options);
+    } catch (error) {
+      for (const origin of error instanceof ApiError ? [] : this.#listPeerOrigins()) {
+        const body = await this.#client.fetchJson(path, {...options, origin}).catch(() => null);
+        if (body) return body;
+      }
+      throw error;
+    }
+  }
+
   async #addFile(file) {
     const entry = {name: file.name};
     this.#entries.push(entry);
     this.#isSubmissionRefused = false;
     this.renderFiles();
     try {
-      const origins = new Set([this.#client.origin, ...this.#client.origins]);
+      const origins = new Set([this.#client.origin, ...this.#client.origins, ...this.#listPeerOrigins()]);
       const attachment = {name: file.name, ...(await readFile(file, origins))};
       const body = {content: formatAttachment(attachment)};
-      const {tokens} = await this.#client.fetchJson("/tokenize", {method: "POST", body});
-      this.#contextLength = (await this.#client.fetchJson("/v1/models")).data[0].context_length;
+      const {tokens} = await this.#fetchJson("/tokenize", {method: "POST", body});
+      this.#contextLength = (await this.#fetchJson("/v1/models")).data[0].context_length;
       entry.attachment = {...attachment, tokenCount: tokens.length};
     } catch (error) {
       entry.error = error instanceof FileError ? error.message : translate`The file could not be attached (${error.message}). Try again.`;
