@@ -62,6 +62,7 @@ def test_each_format_gives_its_text(page, replica, tmp_path):
         ("<b>.pdf", pdf, pdf_text),
         ("restricted.pdf", encrypt_pdf(pdf, tmp_path, ""), pdf_text),
         ("plan.docx", make_docx(DOCX_BODY), "Apply 10^3 spores\nMaize |  | 2 L"),
+        ("log.txt", b"\x1b[31mrust\x1b[0m\0" + b"x" * 60, "rust " + "x" * 60),
         ("plain.csv", CSV_TEXT.encode(), CSV_TEXT),
         ("excel.csv", spreadsheet_text.replace("\n", "\r\n").encode("utf-8-sig"), CSV_TEXT),
         ("ansi.csv", CSV_TEXT.encode("cp1252"), CSV_TEXT),
