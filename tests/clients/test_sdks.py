@@ -230,7 +230,8 @@ def test_openapi_document_has_a_summary_of_every_route(replica):
         for operation in operations.values()
         if "web pages" in operation["summary"] and not path.startswith("/assets/")
     }
-    assert page_paths == {"/", "/station", "/fleet", "/service_worker.js"}
+    vendor_paths = {"/vendor/pdf.js", "/vendor/pdf.worker.js"}
+    assert page_paths == {"/", "/station", "/fleet", "/service_worker.js", *vendor_paths}
 
 
 def test_sdks_continue_through_the_proxy_when_their_coordinator_fails(
