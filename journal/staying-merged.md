@@ -60,7 +60,22 @@ the down round at a higher or lower priority; no pacing; replies of 3,000 values
 
 With owners that each pause for 3 to 30 ms twice a second, merging still gave 143 against 137. Holding for owners that are up to 16 rounds behind, for half of the time, or for 20 ms gave 143 to 147, which is within the seeds' spread.
 
+## On real processes
+
+These are medians of four windows of 1.5 s, on an otherwise idle Zen 3 whose devices reached only 67 to 75 GMAC/s. The model has 12 layers and 900 positions, and the tokens were not compared with the reference.
+
+| Tokens/s for 25 answers | One fast core for each owner | Four slow cores |
+|---|---|---|
+| Everything, with replies of 1,500 values | 112 | 89 |
+| Replies of 3,000 values, now the default | 114 | 92 |
+| Without merging | 118 | |
+| Without the wavefront | 105 | |
+| Without both | 109 | |
+
+**The gains of virtual time did not appear there.** The passes stayed merged, but the slowest device finished gate and up after 6.0 ms, and the median one after 3.7. It computed 37% longer than the median device, where the
+simulation had assumed a spread of 10%. With slow cores the owners did not merge at all, for a reason that is not yet known. Longer replies are kept because they save the owner 5% of its time at the same speed.
+
 ## What binds
 
-The devices do. Those that are not stalled are busy for about 85% of the time, and multiply for three quarters of that. A third of the tiles come from parity shards, whose 8-bit values a core reads no faster
+In virtual time, the devices do. Those that are not stalled are busy for about 85% of the time, and multiply for three quarters of that. A third of the tiles come from parity shards, whose 8-bit values a core reads no faster
 than it multiplies 12 rows. The owners are busy for 54%, and their links for 57%. With devices and owners that cost almost nothing, the links reached 88%, at 241 tokens/s.

@@ -8,7 +8,7 @@ namespace {
 // A reply has an eighth of its round's values, within these limits. A lone row leaves its owner
 // time for more replies, and its last one then ends sooner.
 constexpr size_t kMinReplyValueCountPerRow = 700;
-constexpr size_t kMinReplyValueCount = 1500;
+constexpr size_t kMinReplyValueCount = 3000;
 constexpr size_t kMaxReplyValueCount = 6000;
 // About what a core reads between two rounds of one answer.
 constexpr size_t kMaxPredictedBytes = 4 << 20;

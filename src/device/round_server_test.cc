@@ -13,16 +13,17 @@ using namespace std::chrono_literals;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
-// The shard of matrix 2 has four tiles of 16 rows.
+// The shard of matrix 2 has four tiles of 32 rows.
 constexpr model::ModelConfig MakeTiledModelConfig() {
   model::ModelConfig config = model::kMicroModelConfig;
-  config.feed_forward_size = 256;
+  config.feed_forward_size = 512;
   return config;
 }
 
 class RoundServerTest : public testing::DeviceTestFixture {
  protected:
   static constexpr uint32_t kMatrixIndex = 2;
+  static constexpr size_t kTileLength = 2 * kernels::kPanelRows;
   static constexpr uint32_t kReplyRowCount = 24;  // These have the values of one reply.
   static constexpr uint32_t kColumnCount = model::kMicroModelConfig.hidden_size;
 
@@ -36,7 +37,7 @@ class RoundServerTest : public testing::DeviceTestFixture {
   static proto::RoundRequest MakeRequest(uint32_t row_count,
                                          coding::TileSelection tiles = {0b1111}) {
     proto::RoundRequest request = testing::MakeWeightRound(kMatrixIndex, row_count);
-    request.mutable_weights()->set_tile_length(kernels::kPanelRows);
+    request.mutable_weights()->set_tile_length(kTileLength);
     for (uint32_t row = 1; row < row_count; ++row)
       request.mutable_weights()->add_group_first_rows(row);
     request.mutable_share_tiles()->Resize(coding::kMaxDeviceCount, tiles.shares);
@@ -69,7 +70,7 @@ class RoundServerTest : public testing::DeviceTestFixture {
     return coding::ComputeWeightShare(
         *coding::WeightShardView::Parse(shard_),
         ViewElements<int8_t>(input_).subspan(row * kColumnCount, kColumnCount),
-        kernels::RowRange{tile * kernels::kPanelRows, kernels::kPanelRows});
+        kernels::RowRange{tile * kTileLength, kTileLength});
   }
 
   const Bytes input_ = testing::MakeRandomBytes(protocol::kMaxRoundInputRows * kColumnCount, 1);
@@ -86,8 +87,7 @@ TEST_F(RoundServerTest, SendsTheSharesAndDigestsOfItsTilesOnly) {
     const auto& [piece, values] = replies[0].pieces.at(row);
     EXPECT_EQ(piece.tiles, (coding::TileSelection{.shares = 0b1001}));
     for (const uint32_t tile : {0, 3}) {
-      EXPECT_EQ(coding::PackIntegers(
-                    std::span(values).subspan(tile * kernels::kPanelRows, kernels::kPanelRows)),
+      EXPECT_EQ(coding::PackIntegers(std::span(values).subspan(tile * kTileLength, kTileLength)),
                 ComputeTile(row, tile));
     }
     EXPECT_EQ(replies[1].pieces.at(row).piece.tiles, (coding::TileSelection{.digests = 0b0100}));
@@ -282,7 +282,7 @@ TEST_F(RoundServerTest, RefusesRoundsPastTheMemoryLimitOfOneCoordinator) {
   proto::RoundRequest request = MakeRequest(protocol::kMaxRoundInputRows);
   request.set_input_part_count(1);
   constexpr size_t kRoundBytes =
-      protocol::kMaxRoundInputRows * (2 * kColumnCount + 4 * kernels::kPanelRows * sizeof(int32_t));
+      protocol::kMaxRoundInputRows * (2 * kColumnCount + 4 * kTileLength * sizeof(int32_t));
   constexpr size_t kRoundCount = RoundServer::kMaxMemoryBytes / kRoundBytes + 2;
   static_assert(kRoundCount < RoundServer::kMaxRoundCount);
   EXPECT_THAT(ListReplies([&] {
