@@ -118,3 +118,19 @@ An independent tester (a model) ran each fault once on a throttled `tiny`, besid
 | The leader has version 0.4.0, and its etcd is paused | 12.7 s |
 
 After a loss of the quorum, one coordinator stayed demoted for over 80 s, probably by the tripled hold time. False demotions under long prompts were not measured.
+
+## A coordinator with 6% of its CPU time
+
+It added 4 to 5 s to a token gap, against 1.9 s in 0f04fac. There were two causes. Streams had come to depend on the processor, because their text waits for the self-check, but a starved control loop left them open.
+And the engine took most of each time slice, so the control loop reached its verdict late.
+
+These are the added seconds in three runs of `slow-leader`, on an otherwise idle Zen 3 with a 12-layer `13b`, 15% of the prompts and 80 tokens. The tokens were not compared with the reference.
+
+| Change | Added to the largest gap |
+|---|---|
+| None | 6.8, 5.3, 5.4 |
+| The engine runs at nice 10 | 8.3, 2.6, 2.5 |
+| A starved loop closes the streams | 3.2, 2.6, 2.5 |
+| **Both** | 1.0, 1.3, 1.6 |
+
+The priority is lowered only if the engine has a thread for every core. Otherwise the other threads have a free core, and on a shared machine the engine would lose its time to other programs.

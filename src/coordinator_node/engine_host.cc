@@ -1,9 +1,12 @@
 #include "coordinator_node/engine_host.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <thread>
 
+#include "base/cpu_cores.h"
 #include "base/crash_recorder.h"
 #include "base/worker_pool.h"
 #include "coordinator_node/generator_bridge.h"
@@ -16,6 +19,16 @@ namespace {
 // Several layers' time, so it only affects an owner without idle time. A gigabit link delivers 12
 // MB of replies meanwhile, which bounds what waiting checks of late shares hold.
 constexpr Duration kMaxBulkWait = std::chrono::milliseconds(100);
+
+// Where the engine's threads occupy every core, the control loop, the self-check and etcd must
+// preempt them. A starved coordinator otherwise needs seconds to demote itself; see
+// journal/demotion.md.
+void InitializeEngineThread(uint32_t thread_count) {
+  constexpr int kNiceIncrement = 10;
+  RecordCrashesOfThisThread();
+  if (thread_count < ListAllowedCores().size()) return;
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceIncrement);
+}
 
 }  // namespace
 
@@ -60,9 +73,10 @@ Status EngineHost::StartEngine(coordinator::EngineOptions options) {
   const Duration poll_duration =
       station::GetPollDuration(config_.thread_count, config_.busy_poll_microseconds);
   loop.SetBusyPollDuration(poll_duration);
+  const auto initialize_thread = std::bind_front(InitializeEngineThread, config_.thread_count);
   WorkerPool& workers =
       instance->workers.emplace(loop, config_.thread_count - 1,
-                                WorkerPoolOptions{RecordCrashesOfThisThread, poll_duration,
+                                WorkerPoolOptions{initialize_thread, poll_duration,
                                                   /*uses_loop_thread=*/true, kMaxBulkWait});
   options.self_check = self_check_.MakeEngineOptions(loop);
   options.archive = {instance->disk.emplace(loop, config_.data_directory).GetDisk(),
@@ -75,9 +89,9 @@ Status EngineHost::StartEngine(coordinator::EngineOptions options) {
   engine.SetListener(*listener_);
   engine.SetLagState(lag_);
   engine.SetWitnessHandler(on_witness_reply_);
-  instance->thread = std::thread([&loop] {
+  instance->thread = std::thread([&loop, initialize_thread] {
     pthread_setname_np(pthread_self(), "engine");
-    RecordCrashesOfThisThread();
+    initialize_thread();
     loop.RunLoop();
   });
   instance_ = std::move(instance);
