@@ -129,8 +129,11 @@ These are the added seconds in three runs of `slow-leader`, on an otherwise idle
 | Change | Added to the largest gap |
 |---|---|
 | None | 6.8, 5.3, 5.4 |
-| The engine runs at nice 10 | 8.3, 2.6, 2.5 |
+| **The engine runs at nice 10** | 8.3, 2.6, 2.5 |
 | A starved loop closes the streams | 3.2, 2.6, 2.5 |
-| **Both** | 1.0, 1.3, 1.6 |
+| Both | 1.0, 1.3, 1.6 |
 
 The priority is lowered only if the engine has a thread for every core. Otherwise the other threads have a free core, and on a shared machine the engine would lose its time to other programs.
+
+Closing the streams is in ab10283e, and was removed again. A coordinator that wakes from a pause also has a low running fraction, so it broke streams that had survived the pause, and the requests
+of connected clients were cancelled. `RequestLogTest.StreamSurvivesAPauseOfItsOwnReplica` and three other fault tests failed. The rule would have to tell a pause that has ended from a starvation that lasts.

@@ -87,7 +87,7 @@ Demotion UpdateDemotion(Demotion demotion, const DemotionInput& input) {
   const bool has_recovered =
       input.time >= demotion.end_time && input.own.ping_delay <= kMaxPingDelay;
   if (cause) {
-    demotion.cause = std::min(*cause, demotion.cause.value_or(*cause));
+    if (!demotion.ClosesStreams()) demotion.cause = cause;
     if (cause != LagCause::kReplica || !input.is_leader_suspect) ExtendHold(demotion, input.time);
   } else if (input.hears_majority && (has_recovered || input.ready_peers.empty())) {
     demotion.cause.reset();

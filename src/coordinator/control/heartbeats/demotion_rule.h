@@ -43,9 +43,9 @@ struct DemotionInput {
 struct Demotion {
   // Set while the coordinator is demoted: it then owns no request, and has no other duty.
   std::optional<LagCause> cause;
-  // Whether it also serves no stream. Streams depend on the replica, and on the processor for the
-  // self-check. Not every client can resume one, so slow rounds leave them open.
-  bool ClosesStreams() const { return cause == LagCause::kReplica || cause == LagCause::kLoop; }
+  // Whether it also serves no stream. Streams depend only on the replica, and not every client can
+  // resume one, so the other causes leave them open.
+  bool ClosesStreams() const { return cause == LagCause::kReplica; }
   // Whether the others are, or must be assumed to be, committing without this replica right now.
   bool is_cut_off = false;
   TimePoint end_time;    // Of the current or the last hold time.

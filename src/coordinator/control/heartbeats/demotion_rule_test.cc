@@ -104,15 +104,6 @@ TEST_F(DemotionRuleTest, LaggingReplicaClosesTheStreamsForTheWholeHoldTime) {
   EXPECT_FALSE(demotion_.ClosesStreams());
 }
 
-TEST_F(DemotionRuleTest, StarvedLoopClosesTheStreamsForTheWholeHoldTime) {
-  ApplySample(kStarvedSample);
-  ApplySample(kSlowSample);
-  EXPECT_TRUE(demotion_.ClosesStreams());
-  EXPECT_FALSE(demotion_.is_cut_off);
-  MeasureHoldTime();
-  EXPECT_FALSE(demotion_.ClosesStreams());
-}
-
 TEST_F(DemotionRuleTest, ReplicaBehindASuspectLeaderIsDemotedOnlyWhileItLags) {
   input_.is_leader_suspect = true;
   ApplySample(kStaleSample);
