@@ -73,7 +73,20 @@ These are medians of four windows of 1.5 s, on an otherwise idle Zen 3 whose dev
 | Without both | 109 | |
 
 **The gains of virtual time did not appear there.** The passes stayed merged, but the slowest device finished gate and up after 6.0 ms, and the median one after 3.7. It computed 37% longer than the median device, where the
-simulation had assumed a spread of 10%. With slow cores the owners did not merge at all, for a reason that is not yet known. Longer replies are kept because they save the owner 5% of its time at the same speed.
+simulation had assumed a spread of 10%. With slow cores the owners did not merge at all. Longer replies are kept because they save the owner 5% of its time at the same speed.
+
+A busy owner's pings wait for its own work. On slow cores their shortest round trip averaged 0.47 ms against 0.22 ms in idle time, and at times passed the 0.75 ms from which a network counts as slow, which ends merging.
+Only an idle window now raises that figure. On a second, faster host, with three to seven windows:
+
+| Tokens/s for 25 answers | One fast core for each owner | Four slow cores |
+|---|---|---|
+| Any window sets the round trip | | 94, with 2.6 owners for each merge |
+| Only an idle one raises it | 131 | 98, with 3.0 |
+| The same without merging | 135 | 108 |
+| Equal speeds; no correction from arrival times; no prefetch | 127; 141; 133 | |
+
+**On real processes, two merged lanes still do not beat one lane for each owner,** and on slow cores they lose, where twice the rounds load the owner's loop. A device's tile took 122, 133 and 190 µs at its 10th, 50th and 90th
+percentile on half of the devices, and the slowest device of a round was the same as in the round before in 46% of the rounds. The host's speeds change faster than a plan for a whole pass can follow.
 
 ## What binds
 

@@ -132,7 +132,7 @@ void Engine::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& message,
 
 void Engine::HandleTick() {
   devices_.SetHelloEnabled(options_.is_model_confirmed());
-  devices_.HandleTick();
+  devices_.HandleTick(HasRunningPass() || slice_server_.GetSession() != nullptr);
   proto::CoordinatorLoad load = sessions_.GetLoad();
   slice_server_.DescribeOffer(load);
   load.set_is_demoted(is_demoted_);

@@ -63,11 +63,11 @@ void DevicePool::SetSlotRecords(const std::vector<SlotRecord>& records) {
   UpdateAvailability();
 }
 
-void DevicePool::HandleTick() {
+void DevicePool::HandleTick(bool is_busy) {
   proto::CoordinatorMessage message;
   message.mutable_ping()->set_sequence(++tick_);
   message.mutable_ping()->set_lacks_store(lacks_store_);
-  round_trips_.RecordPing(tick_, loop_.GetTime());
+  round_trips_.RecordPing(tick_, loop_.GetTime(), is_busy);
   round_trip_ = round_trips_.FindMedian();
   const coding::SlotMask slots = SelectUncongestedSlots(connected_slots_);
   SendMessage(slots & ~convicted_slots_, message);

@@ -53,8 +53,9 @@ class DevicePool final : private TransportHandler {
   void SetStagingRequested(bool value) { hello_.mutable_hello()->set_requests_staging(value); }
   // The hello of a coordinator without the store may be outdated, so it loses a tie on a device.
   void SetStoreMissing(bool is_missing) { lacks_store_ = is_missing; }
-  // Pings every device, and stops using those that have not answered for 3 s.
-  void HandleTick();
+  // Pings every device, and stops using those that have not answered for 3 s. `is_busy` says that
+  // the coordinator runs a pass.
+  void HandleTick(bool is_busy = false);
 
   // Stops or resumes the use of a device whose exclusion is not committed yet.
   void SetAccused(uint32_t slot, uint32_t generation, bool is_accused);

@@ -12,8 +12,9 @@ constexpr uint64_t kFirstWindowReplyCount = 8;
 
 }  // namespace
 
-void RoundTripTracker::RecordPing(uint64_t sequence, TimePoint time) {
+void RoundTripTracker::RecordPing(uint64_t sequence, TimePoint time, bool is_busy) {
   sent_sequence_ = sequence;
+  if (is_busy) busy_sequence_ = sequence;
   send_times_[sequence % send_times_.size()] = time;
 }
 
@@ -27,7 +28,9 @@ void RoundTripTracker::RecordReply(uint32_t slot, uint64_t sequence, TimePoint t
   device.window_minimum =
       std::min(device.window_minimum, time - send_times_[sequence % send_times_.size()]);
   if (++device.reply_count % kWindowReplyCount == kFirstWindowReplyCount) {
-    device.minimum = std::exchange(device.window_minimum, Duration::max());
+    const Duration minimum = std::exchange(device.window_minimum, Duration::max());
+    const bool was_busy = busy_sequence_ > std::exchange(device.window_sequence, sequence);
+    device.minimum = was_busy ? std::min(minimum, device.minimum.value_or(minimum)) : minimum;
   }
 }
 
