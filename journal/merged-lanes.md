@@ -79,7 +79,17 @@ So the wavefront gains 4 to 10%, and **merging by itself has not yet beaten one 
 
 ## The whole model
 
-[performance.md](../docs/performance.md#this-version) has three alternating runs of eecc5fa against 0f04fac, with 40 layers and every token checked. By their medians, 25 answers are 1.16 times as
+These are three alternating runs of eecc5fa against 0f04fac on Zen 3, with 40 layers and every token checked.
+
+| Measure | eecc5fa | 0f04fac |
+|---|---|---|
+| 25 answers at 900 positions, tokens/s | 35.2, 41.0, 40.7 | 31.4, 35.2, 36.1 |
+| One answer, tokens/s | 6.1, 6.6, 6.6 | 5.5, 5.9, 5.7 |
+| One prompt of 1,000 tokens, tokens/s | 49, 56, 55 | 48, 53, 53 |
+| Quarter-length burst: p99, s | 99, 91, 88 | 105, 114, 99 |
+| Its largest token gap, s | 1.9, 2.0, 2.0 | 2.3, 2.3, 2.2 |
+
+By their medians, 25 answers are 1.16 times as
 fast, one answer 1.16 times, and a prompt 1.03 times. A quarter-length burst has 0.87 times the p99. **The targets of 1.4, 1.25 and 0.7 are missed.** The gain of riding alone was not measured.
 
 Two figures of those runs are unexplained. Gate and up take 5.6 to 7.1 ms from their first reply to their last, which is longer than in the windows above, although a device computes

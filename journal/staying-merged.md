@@ -88,6 +88,11 @@ Only an idle window now raises that figure. On a second, faster host, with three
 **On real processes, two merged lanes still do not beat one lane for each owner,** and on slow cores they lose, where twice the rounds load the owner's loop. A device's tile took 122, 133 and 190 µs at its 10th, 50th and 90th
 percentile on half of the devices, and the slowest device of a round was the same as in the round before in 46% of the rounds. The host's speeds change faster than a plan for a whole pass can follow.
 
+## The whole model
+
+[performance.md](../docs/performance.md#this-version) has three alternating runs of 73741fa6 against 0f04fac, with 40 layers and every token checked. The three pairs give 1.20, 1.36 and 1.19 times the rate for 25 answers, 1.25, 1.10 and 1.03
+times for one, and 0.89, 0.88 and 0.96 times the p99 of a quarter-length burst. **The targets are missed, and the burst is no better than at eecc5fa.** One burst had a token gap of 10.2 s, which is about a round's attempt timeout. Its logs were not kept.
+
 ## What binds
 
 In virtual time, the devices do. Those that are not stalled are busy for about 85% of the time, and multiply for three quarters of that. A third of the tiles come from parity shards, whose 8-bit values a core reads no faster
