@@ -5,14 +5,16 @@ import math
 import re
 import statistics
 import subprocess
+from datetime import datetime
 
 import pytest
 
 from benchmark_tool.decode_window import count_tokens_until, find_common_window
+from benchmark_tool.gap_report import format_gap_report
 from benchmark_tool.limits import format_round_times
 from benchmark_tool.model_shape import make_memory_options, read_model_shape
 from benchmark_tool.timed_stalls import StallSchedule, stall_devices
-from load_tool.history import ClientHistory
+from load_tool.history import ClientHistory, Event, RunHistory
 from load_tool.processes import find_process, wait_until
 from load_tool.station import Node, get_binary_path, run_command
 
@@ -100,3 +102,28 @@ def test_scaled_memory_admits_and_holds_as_much_as_that_of_the_full_model(tmp_pa
     full_cache_megabytes, full_load_count = plan_station(*preset)
     assert cache_megabytes == pytest.approx(full_cache_megabytes * 2 / 40, abs=0.2)
     assert load_count == pytest.approx(full_load_count, rel=0.02)
+
+
+def test_a_gap_above_4_s_is_reported_with_the_events_of_its_time(tmp_path):
+    log_path = tmp_path / "log"
+    log_path.write_text(
+        "[2027-01-01 12:00:01.000] [info] too early\n"
+        "no timestamp\n"
+        "[2027-01-01 12:00:12.500] [info] round 7 is stalled\n"
+    )
+    log_paths = {"coordinator:1": log_path, "device:0": tmp_path / "missing"}
+    client = ClientHistory("r3", "stream", {}, token_times_s=[9, 10, 14])
+    history = RunHistory(
+        "peak",
+        clients=[client],
+        events=[Event(9.5, "kill device:0")],
+        start_unix_s=datetime.fromisoformat("2027-01-01 12:00:00").timestamp(),
+    )
+    assert format_gap_report(history, log_paths) == ""
+    client.token_times_s[-1] = 20
+    assert format_gap_report(history, log_paths).splitlines() == [
+        "largest gap: 10.00 s from 10.000 s, before token 2 of r3; 1 gaps exceed 4 s; "
+        "2 of 2 events follow",
+        "  9.500 fault: kill device:0",
+        "  12.500 coordinator:1: [info] round 7 is stalled",
+    ]

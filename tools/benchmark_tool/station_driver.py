@@ -3,10 +3,12 @@
 import math
 import random
 import secrets
+import sys
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
+from benchmark_tool.gap_report import format_gap_report
 from benchmark_tool.model_shape import read_model_shape
 from benchmark_tool.timed_stalls import StallSchedule, stall_devices
 from load_tool import generators
@@ -137,6 +139,8 @@ class StationDriver:
         with self._apply_timed_stalls():
             history = run_workload(parse_workload(document), self.station, run_options)
         self.histories.append(history)
+        log_paths = {node.name: Path(node.entry["log_file"]) for node in self.station.nodes}
+        print(format_gap_report(history, log_paths), end="", file=sys.stderr, flush=True)
         if any(fault["action"] == "restart" for fault in document["faults"]):
             wait_until(
                 lambda: all(self.station.has_joined(node) for node in self.station.nodes),

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "coordinator/rounds/stalled_round_log.h"
 #include "coordinator/rounds/tick.h"
 #include "protocol/frames.h"
 
@@ -59,6 +60,7 @@ void RoundRunner::CancelAllTasks() {
 void RoundRunner::HandleTick() {
   meter_.UpdateTotals();
   timings_.UpdateReportedCosts(loop_.GetTime());
+  LogStalledRound(active_rounds_, devices_, kAttemptTimeoutTicks);
   ReviewAllRounds();
 }
 
