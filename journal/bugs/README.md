@@ -439,6 +439,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 
 ## Scheduling, memory and the cache
 
+- [actions-of-one-second-misordered](actions-of-one-second-misordered.md): Automatic actions of the same second were listed in the wrong order
 - [starved-bulk-tasks-exceed-memory](starved-bulk-tasks-exceed-memory.md): A saturated owner exceeded its memory
 - [broken-link-fills-devices](broken-link-fills-devices.md): A broken link between two coordinators made them reserve more memory than the devices have
 - [commit-budget-delays-last-token](commit-budget-delays-last-token.md): An exhausted commit budget delayed an answer's last token by seconds.

@@ -1,50 +1,63 @@
 #include "api/remediation_format.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "api/json_response.h"
+#include "coordinator/control/state/store_schema.h"
 
 namespace codedlm::api {
 namespace {
 
 constexpr size_t kMaxListedActionCount = 32;
+// All code changes share one key, so the store has no revision for each.
+constexpr store::Revision kCodeChangeRevision = std::numeric_limits<store::Revision>::max();
 
 struct AutomaticAction {
   int64_t created_unix_seconds = 0;
+  store::Revision revision = 0;
   std::string kind;
   std::string node;
   std::string message;
 };
 
-AutomaticAction DescribeAdmission(const coordinator::AdmissionRecord& admission) {
+AutomaticAction DescribeAdmission(const coordinator::AdmissionRecord& admission,
+                                  store::Revision revision) {
   const std::string node = station::FormatNodeName(GetAdmittedNode(admission));
   const std::string subject =
       fmt::format("{} {}", admission.is_coordinator ? "coordinator" : "device", admission.node_id);
   if (admission.action == coordinator::AdmissionRecord::Action::kReinstatement) {
-    return {admission.created_unix_seconds, "probation", node,
+    return {admission.created_unix_seconds, revision, "probation", node,
             fmt::format("put {} on probation after a known-answer test", subject)};
   }
-  return {admission.created_unix_seconds, "takeover", node,
+  return {admission.created_unix_seconds, revision, "takeover", node,
           fmt::format("replaced {} by the spare {}", subject, admission.board_serial)};
 }
 
-// Returns the latest ones by the coordinators' clocks, oldest first.
-Json ListAutomaticActions(const AdmissionPolicy& policy) {
+}  // namespace
+
+Json ListAutomaticActions(const AdmissionPolicy& policy, const coordinator::StationState& state) {
   std::vector<AutomaticAction> actions;
   for (const coordinator::ExclusionRecord& exclusion : policy.status.exclusions) {
     const uint32_t slot = exclusion.accusation.slot;
-    actions.push_back({exclusion.created_unix_seconds, "exclusion", fmt::format("device-{}", slot),
+    const store::Revision revision = state.GetKeyRevision(EncodeExclusion(exclusion).key);
+    actions.push_back({exclusion.created_unix_seconds, revision, "exclusion",
+                       fmt::format("device-{}", slot),
                        fmt::format("excluded device {} for a wrong share", slot)});
   }
   for (const coordinator::AdmissionRecord& admission : policy.admissions) {
-    if (admission.is_automatic) actions.push_back(DescribeAdmission(admission));
+    if (!admission.is_automatic) continue;
+    const store::Revision revision = state.GetKeyRevision(EncodeAdmission(admission).key);
+    actions.push_back(DescribeAdmission(admission, revision));
   }
   for (const coordinator::CodeChange& change : policy.status.maintenance.code_changes) {
-    actions.push_back({change.created_unix_seconds, "reencoding", "",
+    actions.push_back({change.created_unix_seconds, kCodeChangeRevision, "reencoding", "",
                        fmt::format("re-encoded the model from k = {} to k = {}",
                                    change.previous_data_shard_count, change.data_shard_count)});
   }
-  std::ranges::stable_sort(actions, {}, &AutomaticAction::created_unix_seconds);
+  std::ranges::stable_sort(actions, {}, [](const AutomaticAction& action) {
+    return std::pair(action.created_unix_seconds, action.revision);
+  });
   Json body = Json::array();
   for (const AutomaticAction& action :
        std::span(actions).last(std::min(actions.size(), kMaxListedActionCount))) {
@@ -56,10 +69,8 @@ Json ListAutomaticActions(const AdmissionPolicy& policy) {
   return body;
 }
 
-}  // namespace
-
 Json FormatRemediation(const ApiOptions& options, const AdmissionPolicy& policy,
-                       int32_t device_margin) {
+                       const coordinator::StationState& state, int32_t device_margin) {
   const coordinator::StationStatus& status = policy.status;
   const auto count = static_cast<int32_t>(status.maintenance.GetDataShardCount(
       options.config.device_count, options.config.data_shard_count));
@@ -76,7 +87,7 @@ Json FormatRemediation(const ApiOptions& options, const AdmissionPolicy& policy,
                                                    [](const coordinator::SharedSpare& spare) {
                                                      return !spare->coordinator_approvals.empty();
                                                    })},
-          {"actions", ListAutomaticActions(policy)}};
+          {"actions", ListAutomaticActions(policy, state)}};
 }
 
 }  // namespace codedlm::api

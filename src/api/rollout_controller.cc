@@ -33,7 +33,7 @@ RolloutController::RolloutController(EventLoop& loop, coordinator::RequestLog& l
       timer_(loop, kRolloutTickInterval, [this] { RunTick(); }) {}
 
 Json RolloutController::FormatOwnStatus() const {
-  return FormatStatus(options_, boards_.GetPolicy(), {});
+  return FormatStatus(options_, boards_.GetPolicy(), log_.GetState(), {});
 }
 
 std::vector<station::ReportingBoard> RolloutController::ListMemberBoards(

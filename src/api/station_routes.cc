@@ -162,7 +162,7 @@ void AddStationRoutes(ApiContext& context, std::vector<Route>& routes) {
       {"GET", "/v1/status", Access::kUser, [&](const RouteCall& call) {
          call.responder->SendResponse(MakeJsonResponse(FormatStatus(
              context.options, {context.log.GetStationStatus(), context.log.GetAdmissions()},
-             call.request)));
+             context.log.GetState(), call.request)));
        }});
   add_route("/v1/status/history", Access::kUser,
             [recorder = std::make_shared<HistoryRecorder>(context)](auto&) {

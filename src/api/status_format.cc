@@ -182,7 +182,7 @@ Json FormatHealth(coordinator::StationHealth health, const net::HttpRequest& req
 }
 
 Json FormatStatus(const ApiOptions& options, const AdmissionPolicy& policy,
-                  const net::HttpRequest& request) {
+                  const coordinator::StationState& state, const net::HttpRequest& request) {
   const coordinator::StationStatus& status = policy.status;
   const station::CoordinatorConfig& config = options.config;
   Json body = {
@@ -210,7 +210,7 @@ Json FormatStatus(const ApiOptions& options, const AdmissionPolicy& policy,
       {"exclusions", Json::array()}};
   const coordinator::StationHealth health = AssessHealth(config, status);
   body.update(FormatHealth(health, request));
-  body["remediation"] = FormatRemediation(options, policy, health.device_margin);
+  body["remediation"] = FormatRemediation(options, policy, state, health.device_margin);
   for (size_t slot = 0; slot < status.devices.size(); ++slot) {
     body["devices"].push_back(FormatDevice(config, policy, slot));
   }

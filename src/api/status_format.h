@@ -8,6 +8,7 @@
 #include "api/api_options.h"
 #include "base/json.h"
 #include "coordinator/control/state/records.h"
+#include "coordinator/control/state/station_state.h"
 #include "coordinator/health/station_health.h"
 #include "net/http/http_message.h"
 
@@ -37,7 +38,7 @@ Json FormatHealth(coordinator::StationHealth health, const net::HttpRequest& req
 
 // Returns the body of GET /v1/status.
 Json FormatStatus(const ApiOptions& options, const AdmissionPolicy& policy,
-                  const net::HttpRequest& request);
+                  const coordinator::StationState& state, const net::HttpRequest& request);
 
 // Returns the body of GET /metrics, in the Prometheus text format.
 std::string FormatMetrics(const coordinator::StationStatus& status,
