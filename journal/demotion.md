@@ -28,7 +28,7 @@ busy as gigabit links with `13b`. The usual token gap is 0.6 to 1.5 s. Each faul
 | Who decides? | The assigner | Rejected. The assigner can be the sick one, and a replica that has lost the store must close its streams without it |
 | | Each coordinator for itself | Chosen. It reports the result as an impairment, which an assigner of 0.4.0 respects too |
 | Which streams close? | All, for every cause | Rejected. A stream of a coordinator without answers needs only its replica, and a client that cannot resume would lose it to any false demotion |
-| | All, if the replica lags | Chosen |
+| | All, if the replica lags | Chosen, and later [also while the control loop is starved](#closing-the-streams-for-recurring-stalls) |
 | When? | After 1 s of lag | Rejected. An SD card stalls for 1.6 s, several times a minute |
 | | After 1.7 s | Chosen. The first read after the fault can start 0.5 s late |
 
@@ -136,4 +136,31 @@ These are the added seconds in three runs of `slow-leader`, on an otherwise idle
 The priority is lowered only if the engine has a thread for every core. Otherwise the other threads have a free core, and on a shared machine the engine would lose its time to other programs.
 
 Closing the streams is in ab10283e, and was removed again. A coordinator that wakes from a pause also has a low running fraction, so it broke streams that had survived the pause, and the requests
-of connected clients were cancelled. `RequestLogTest.StreamSurvivesAPauseOfItsOwnReplica` and three other fault tests failed. The rule would have to tell a pause that has ended from a starvation that lasts.
+of connected clients were cancelled. `RequestLogTest.StreamSurvivesAPauseOfItsOwnReplica` and three other fault tests failed.
+
+### Closing the streams for recurring stalls
+
+Temporary logging showed where a starved coordinator's time goes. A code check took 5 to 7 ms of CPU time and 0.1 to 0.3 s, and the checks ran without a pause, because the pause counts from a check's start.
+The control loop got a turn only every 0.1 to 0.6 s, and the replica's delay wandered between 0 and 2 s. So the gate explains only about half a second. By its code, the API's scheduler adds more: it writes one stream
+per turn of the loop, and then pauses for as long as that took, a stall included. No single stage can be repaired, so the clients must leave.
+
+| Option | Result |
+|---|---|
+| Count the gate's wait as a delay of the replica | Rejected without a trial. It misses the scheduler, and the tolerance of 1.7 s plus a gated close is near the limit |
+| Close after a number of stalls | Rejected without a trial. A process that wakes from one pause has several short stalls while it catches up |
+| **Close while the stalls other than the longest exceed 0.5 s, and every ready peer runs 75% of the time** | Chosen. One pause of any length counts as 0 |
+| Keep the streams closed for the hold time | Rejected. An idle process measures its starvation too, and on a busy host the hold time grows to 5 minutes |
+
+These are three alternating runs on four cores of an x86-64 machine with a load average near 100. Each coordinator had one core, and five devices shared the fourth. The tokens were not compared with the reference.
+
+```sh
+scripts/benchmark --model small --preset small --tokens 50 --prompt-scale 0.01 --sharing none --no-faults --measures slow-leader \
+  --variant "--devices 5 -k 2 -f 1 --pin-cores 0,1,2,3,3,3,3,3"
+```
+
+| Streams | Added to the largest gap, s | p99 completion, s |
+|---|---|---|
+| Stay open | 2.54, 4.03, 4.47 | 17.5, 18.9, 16.0 |
+| Close | 0.80, 1.60, 1.40 | 16.5, 15.8, 18.3 |
+
+`StarvationDemotionTest` covers periods of 0.1 to 1 s, for one coordinator and for all three.

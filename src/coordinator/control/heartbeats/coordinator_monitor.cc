@@ -179,6 +179,8 @@ void CoordinatorMonitor::ApplyDemotionRule() {
   }
   input.is_leader_suspect |= !has_ready_follower;
   const Demotion previous = std::exchange(demotion_, UpdateDemotion(demotion_, input));
+  if (demotion_.is_starved && !previous.is_starved)
+    spdlog::info("the control loop stalls repeatedly, so this coordinator closes its streams");
   if (demotion_.cause == previous.cause) return;
   spdlog::info("{}", demotion_.cause ? DescribeDemotion(demotion_) : "the demotion has ended");
 }

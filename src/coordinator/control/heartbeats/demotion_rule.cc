@@ -15,6 +15,7 @@ constexpr int kMaxLagRatio = 3;
 // Above the 1.6 s that an SD card stalls.
 constexpr Duration kReplicaDelayTolerance = std::chrono::milliseconds(1700);
 constexpr double kMinRunningFraction = 0.25;
+constexpr Duration kRecurringStallTolerance = std::chrono::milliseconds(500);
 // A slow link or a CPU quota delays only a busy coordinator, which looks healthy once it is
 // demoted. So the hold time triples if it lags again within kHoldResetTime of its reinstatement.
 constexpr Duration kMinHoldTime = std::chrono::seconds(3);
@@ -57,6 +58,15 @@ std::optional<LagCause> FindLagBehindPeers(const DemotionInput& input) {
   return first_cause;
 }
 
+// A client may resume on any ready peer, so all of them must be clearly better. On an overloaded
+// host, which delays every coordinator, they are not.
+bool IsStarvedAlone(const DemotionInput& input) {
+  return input.own.recurring_stall_time > kRecurringStallTolerance &&
+         std::ranges::all_of(input.ready_peers, [](const LagSample& peer) {
+           return peer.running_fraction >= kMaxLagRatio * kMinRunningFraction;
+         });
+}
+
 void ExtendHold(Demotion& demotion, TimePoint time) {
   if (time - demotion.end_time >= kHoldResetTime) demotion.hold_time = {};
   if (time >= demotion.end_time || demotion.hold_time == Duration())
@@ -84,10 +94,11 @@ Demotion UpdateDemotion(Demotion demotion, const DemotionInput& input) {
   demotion.is_cut_off =
       cause == LagCause::kReplica ||
       (!input.hears_majority && input.own.replica_delay >= kCoordinatorSilenceTimeout);
+  demotion.is_starved = cause == LagCause::kLoop && IsStarvedAlone(input);
   const bool has_recovered =
       input.time >= demotion.end_time && input.own.ping_delay <= kMaxPingDelay;
   if (cause) {
-    if (!demotion.ClosesStreams()) demotion.cause = cause;
+    if (demotion.cause != LagCause::kReplica) demotion.cause = cause;
     if (cause != LagCause::kReplica || !input.is_leader_suspect) ExtendHold(demotion, input.time);
   } else if (input.hears_majority && (has_recovered || input.ready_peers.empty())) {
     demotion.cause.reset();

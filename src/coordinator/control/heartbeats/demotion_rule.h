@@ -24,6 +24,9 @@ struct LagSample {
   RoundCost round_cost;
   // Of the median device. Alone it demotes nobody, because large rounds raise it.
   Duration ping_delay{};
+  // The sum of the control loop's recent stalls except the longest, so 0 after a single pause.
+  // Heartbeats omit it.
+  Duration recurring_stall_time{};
 };
 
 enum class LagCause { kReplica, kLoop, kRounds };
@@ -43,9 +46,11 @@ struct DemotionInput {
 struct Demotion {
   // Set while the coordinator is demoted: it then owns no request, and has no other duty.
   std::optional<LagCause> cause;
-  // Whether it also serves no stream. Streams depend only on the replica, and not every client can
-  // resume one, so the other causes leave them open.
-  bool ClosesStreams() const { return cause == LagCause::kReplica; }
+  // Whether it also serves no stream. Streams depend only on the replica and the control loop, and
+  // not every client can resume one, so slow rounds and a pause that has ended leave them open.
+  bool ClosesStreams() const { return cause == LagCause::kReplica || is_starved; }
+  // Whether its control loop is stalling repeatedly right now, while that of no ready peer is.
+  bool is_starved = false;
   // Whether the others are, or must be assumed to be, committing without this replica right now.
   bool is_cut_off = false;
   TimePoint end_time;    // Of the current or the last hold time.

@@ -16,6 +16,7 @@ constexpr Duration kTickPeriod = 100ms;
 constexpr LagSample kHealthySample{.replica_delay = 5ms, .round_cost = {1e-8, 0.004, 0.05}};
 constexpr LagSample kStaleSample{.replica_delay = 1800ms, .round_cost = kHealthySample.round_cost};
 constexpr LagSample kStarvedSample{.running_fraction = 0.2};
+constexpr LagSample kStallingSample{.running_fraction = 0.2, .recurring_stall_time = 600ms};
 constexpr LagSample kSlowSample{.round_cost = {4e-8, 0.016, 0.2}};
 
 class DemotionRuleTest : public ::testing::Test {
@@ -101,6 +102,28 @@ TEST_F(DemotionRuleTest, LaggingReplicaClosesTheStreamsForTheWholeHoldTime) {
   EXPECT_FALSE(demotion_.is_cut_off);
   EXPECT_TRUE(demotion_.ClosesStreams());
   MeasureHoldTime();
+  EXPECT_FALSE(demotion_.ClosesStreams());
+}
+
+TEST_F(DemotionRuleTest, LoopClosesTheStreamsOnlyWhileItsStallsRecur) {
+  ApplySample(kStarvedSample);
+  EXPECT_EQ(demotion_.cause, LagCause::kLoop);
+  EXPECT_FALSE(demotion_.ClosesStreams());
+  ApplySample(kStallingSample);
+  EXPECT_TRUE(demotion_.ClosesStreams());
+  EXPECT_FALSE(demotion_.is_cut_off);
+  ApplySample({.running_fraction = 0.3, .recurring_stall_time = 2s});
+  EXPECT_EQ(demotion_.cause, LagCause::kLoop);
+  EXPECT_FALSE(demotion_.ClosesStreams());
+}
+
+TEST_F(DemotionRuleTest, StallingLoopClosesNoStreamWhileAReadyPeerStallsToo) {
+  input_.ready_peers = {kHealthySample, {.running_fraction = 0.7}};
+  ApplySample(kStallingSample);
+  EXPECT_EQ(demotion_.cause, LagCause::kLoop);
+  EXPECT_FALSE(demotion_.ClosesStreams());
+  input_.ready_peers.clear();
+  ApplySample(kStallingSample);
   EXPECT_FALSE(demotion_.ClosesStreams());
 }
 

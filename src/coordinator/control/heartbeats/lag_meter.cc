@@ -14,6 +14,8 @@ constexpr Duration kLoopWindow = milliseconds(1200);
 // A shorter window suffices if it has this many stalls, so that a single pause does not.
 constexpr Duration kShortLoopWindow = milliseconds(500);
 constexpr int kShortWindowStallCount = 4;
+// Stalls recur if they end within this time of each other.
+constexpr Duration kStallWindow = 2 * kLoopWindow;
 
 constexpr Duration kRoundWindow = milliseconds(1500);
 // The reference also covers this window, so that it shows a common slowdown first.
@@ -44,10 +46,18 @@ LagSample CombineWorst(LagSample worst, const LagSample& sample) {
 }  // namespace
 
 LagMeter::LagMeter(EventLoop& loop)
-    : loop_(loop), start_time_(loop.GetTime()), probe_timer_(loop, kProbePeriod, [this] {
-        probe_times_.push_back(loop_.GetTime());
-        while (probe_times_.back() - probe_times_.front() > kLoopWindow) probe_times_.pop_front();
-      }) {}
+    : loop_(loop),
+      start_time_(loop.GetTime()),
+      probe_timer_(loop, kProbePeriod, [this] { RecordProbe(); }) {}
+
+void LagMeter::RecordProbe() {
+  const TimePoint time = loop_.GetTime();
+  if (!probe_times_.empty() && time - probe_times_.back() > kMinStallTime)
+    stalls_.emplace_back(time, time - probe_times_.back());
+  while (!stalls_.empty() && time - stalls_.front().first > kStallWindow) stalls_.pop_front();
+  probe_times_.push_back(time);
+  while (time - probe_times_.front() > kLoopWindow) probe_times_.pop_front();
+}
 
 void LagMeter::RecordRoundTotals(const RoundTotals& totals) {
   const TimePoint time = loop_.GetTime();
@@ -63,7 +73,8 @@ void LagMeter::RecordRoundTotals(const RoundTotals& totals) {
 LagMeter::Measurement LagMeter::MeasureLag(Duration replica_delay, Duration ping_delay) {
   const TimePoint time = loop_.GetTime();
   LagSample sample{replica_delay, MeasureRunningFraction(),
-                   MeasureRoundCost(kRoundWindow, kMinReferenceBusyTime), ping_delay};
+                   MeasureRoundCost(kRoundWindow, kMinReferenceBusyTime), ping_delay,
+                   MeasureRecurringStallTime()};
   samples_.emplace_back(time, sample);
   while (time - samples_.front().first > kWorstSampleWindow) samples_.pop_front();
   LagSample worst = sample;
@@ -72,6 +83,17 @@ LagMeter::Measurement LagMeter::MeasureLag(Duration replica_delay, Duration ping
   worst = CombineWorst(worst, sample);
   sample.round_cost = MeasureRoundCost(kRoundWindow, kMinOwnBusyTime);
   return {sample, worst};
+}
+
+Duration LagMeter::MeasureRecurringStallTime() const {
+  Duration total_time{};
+  Duration longest_time{};
+  for (const auto& [end_time, duration] : stalls_) {
+    if (loop_.GetTime() - end_time > kStallWindow) continue;
+    total_time += duration;
+    longest_time = std::max(longest_time, duration);
+  }
+  return total_time - longest_time;
 }
 
 double LagMeter::MeasureRunningFraction() const {

@@ -33,6 +33,8 @@ class LagMeter {
   template <typename T>
   using History = std::deque<std::pair<TimePoint, T>>;  // Oldest first.
 
+  void RecordProbe();
+  Duration MeasureRecurringStallTime() const;
   double MeasureRunningFraction() const;
   // Returns 1 if the loop has stalled fewer than `min_stall_count` times within `window`.
   double MeasureRunningFraction(Duration window, int min_stall_count) const;
@@ -42,6 +44,7 @@ class LagMeter {
   EventLoop& loop_;
   const TimePoint start_time_;
   std::deque<TimePoint> probe_times_;  // When `probe_timer_` has fired.
+  History<Duration> stalls_;           // The end time and the duration of each.
   History<RoundTotals> round_totals_;
   TimePoint last_busy_time_;  // When a round was last known to be open.
   History<LagSample> samples_;

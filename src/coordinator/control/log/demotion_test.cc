@@ -40,6 +40,14 @@ class DemotionTest : public RequestLogTest {
     }
   }
 
+  // Stops the control loops of `ids` for `stall_seconds`, and then runs them for `run_seconds`.
+  void StallLoops(const std::vector<uint32_t>& ids, double stall_seconds, double run_seconds) {
+    for (const uint32_t id : ids) loops_[id].PauseTasks();
+    RunFor(stall_seconds);
+    for (const uint32_t id : ids) loops_[id].ResumeTasks();
+    RunFor(run_seconds);
+  }
+
   std::vector<RequestSpec> specs_;
   std::vector<std::string> request_ids_;
 };
@@ -93,6 +101,43 @@ TEST_P(DemotionOfEachCoordinatorTest, SlowRoundsCostAnswersSlicesStandbysAndLead
   }
   ExpectFullAnswer(streams_[id], specs_[id]);
   EXPECT_FALSE(GetGenerator(id).lag.is_demoted);
+}
+
+// The parameter is the period, in milliseconds, of which the control loop runs for 6%.
+class StarvationDemotionTest : public DemotionTest, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Periods, StarvationDemotionTest, ::testing::Values(100, 300, 1000));
+
+TEST_P(StarvationDemotionTest, StarvedCoordinatorClosesItsStreamsUntilItRunsAgain) {
+  const double period_seconds = GetParam() / 1000.0;
+  StartStation();
+  StartAnswers();
+  for (int time_ms = 0; time_ms < std::max(1200, 2 * GetParam()); time_ms += GetParam())
+    StallLoops({1}, 0.94 * period_seconds, 0.06 * period_seconds);
+  EXPECT_THAT(streams_[1].status.GetMessage(), HasSubstr("demoted, because it has recently run"));
+  RunFor(0.7);
+  EXPECT_TRUE(GetGenerator(1).lag.is_demoted);
+  ExpectFullAnswer(OpenStream(1, request_ids_[1]), specs_[1]);
+  for (const uint32_t id : {0, 2}) ExpectFullAnswer(streams_[id], specs_[id]);
+}
+
+TEST_P(StarvationDemotionTest, StarvationOfAllCoordinatorsClosesNoStream) {
+  const double period_seconds = GetParam() / 1000.0;
+  StartStation();
+  StartAnswers();
+  for (int time_ms = 0; time_ms < 5000; time_ms += GetParam())
+    StallLoops({0, 1, 2}, 0.94 * period_seconds, 0.06 * period_seconds);
+  for (uint32_t id = 0; id < 3; ++id) ExpectFullAnswer(streams_[id], specs_[id]);
+}
+
+TEST_F(DemotionTest, SinglePausesWithShortStallsAfterThemCloseNoStream) {
+  StartStation();
+  StartAnswers();
+  for (const double pause_seconds : {1.0, 5.0, 2.0}) {
+    StallLoops({1}, pause_seconds, 0.02);
+    for (int count = 0; count < 4; ++count) StallLoops({1}, 0.08, 0.02);
+    RunFor(3);
+  }
+  ExpectFullAnswer(streams_[1], specs_[1]);
 }
 
 // The parameter shifts the end of the outage against the survivor's reads.
