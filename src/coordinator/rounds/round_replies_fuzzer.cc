@@ -14,8 +14,6 @@ namespace {
 class FuzzedRound {
  public:
   FuzzedRound() {
-    kernels::MultiplyMatrix(model_.ReadMatrix(kMatrixIndex)->view, input_, product_,
-                            product_.size());
     for (uint32_t slot = 0; slot < code_.GetDeviceCount(); ++slot) {
       shares_.push_back(
           coding::EncodeNaively(code_, shape_, product_, code_.GetRole(slot, shape_.rotation)));
@@ -86,7 +84,8 @@ class FuzzedRound {
   const coding::TileLayout layout_{shape_, kernels::kPanelRows};
   const std::vector<int8_t> input_ =
       coding::DrawIntegers<int8_t>(random_, model_.GetConfig().hidden_size, 8);
-  std::vector<int32_t> product_ = std::vector<int32_t>(8 * shape_.segment_length);
+  const std::vector<int32_t> product_ =
+      coding::MultiplySegments(code_, model_, kMatrixIndex, input_);
   std::vector<coding::ShareValues> shares_;  // By slot.
   coding::ShareCollector collector_{code_};
 };
