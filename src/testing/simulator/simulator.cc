@@ -270,8 +270,13 @@ class Simulation {
     for (uint32_t id = 0; id < kSimulatedCoordinatorCount; ++id) CheckReplica(id, pending_count);
     RequireWithin(kCompletionTimeout, "liveness", "a replica did not catch up",
                   [&] { return *pending_count == 0; });
+    // A miscomputed block differs from its second computation, which counts as damage.
+    const bool can_damage_memory =
+        scenario_.miscomputation || std::ranges::any_of(scenario_.faults, [](const Fault& fault) {
+          return fault.kind == FaultKind::kFlipBit || fault.kind == FaultKind::kDamageCode;
+        });
     for (uint32_t id = 0; id < kSimulatedCoordinatorCount; ++id) {
-      if (scenario_.seed < kFirstBitFlipSeed && scenario_.audit_mode == station::AuditMode::kOff &&
+      if (!can_damage_memory &&
           station_.GetCoordinator(id).GetEngineStatus().damage_counts != DamageCounts{}) {
         checker_.ReportViolation("liveness", "intact memory was reported as damaged");
       }
