@@ -16,7 +16,7 @@ from pydantic import BaseModel, TypeAdapter
 from api_support import call_api, collect_stream, resume_stream, start_proxy
 from load_tool.processes import wait_until
 from scripted_model import ScriptedModel
-from station_checks import run_module_station
+from station_checks import run_module_station, throttle_devices
 
 pytestmark = pytest.mark.xdist_group("sdks")
 agents.set_tracing_disabled(True)
@@ -237,7 +237,7 @@ def test_openapi_document_has_a_summary_of_every_route(replica):
 def test_sdks_continue_through_the_proxy_when_their_coordinator_fails(
     launch_station, model, monkeypatch
 ):
-    station = launch_station("--no-restart", model=model)
+    station = launch_station("--faulty-devices", model=model)
     survivor = station.replicas[1]
     # After its script, the model writes random tokens.
     options = {"model": "any", "stream": True, "extra_body": {"ignore_eos": True, "seed": 5}}
@@ -254,6 +254,7 @@ def test_sdks_continue_through_the_proxy_when_their_coordinator_fails(
 
     with start_proxy(station.replicas[0]) as client, ThreadPoolExecutor() as executor:
         set_sdk_variables(monkeypatch, str(client.base_url).removesuffix("/v1/"), client.api_key)
+        throttle_devices(station)  # Both answers outlast the reading of their first events.
         station.signal_nodes(station.devices, signal.SIGSTOP, with_store_members=False)
         responses = client.responses.create(input="Frost?", max_output_tokens=400, **options)
         messages = anthropic.Anthropic(max_retries=0).messages.create(
@@ -267,6 +268,8 @@ def test_sdks_continue_through_the_proxy_when_their_coordinator_fails(
         wait_until(lambda: count_active_requests() == 4, "all requests are active")
         station.kill_nodes(station.coordinators[:1])
         station.signal_nodes(station.devices, signal.SIGCONT, with_store_members=False)
+        for device in station.devices:
+            station.set_device_fault(device, "throttle", {})
         response_events += responses
         message_events += messages
         assert agent_outputs.result() == ["It rained 7 mm", TEXT]

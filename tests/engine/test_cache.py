@@ -2,6 +2,7 @@
 
 import re
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import pytest
 
@@ -9,7 +10,14 @@ from load_tool.api_client import HttpStatusError
 from load_tool.generators import generate_long_workload
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
-from station_checks import get_counter, make_requests, run_checked_traffic, run_checked_workload
+from load_tool.traffic import start_traffic
+from station_checks import (
+    check_history,
+    get_counter,
+    make_requests,
+    run_checked_traffic,
+    run_checked_workload,
+)
 
 BLOCK_POSITIONS = 64
 # A block of `tiny` has 64 positions x 4 layers x 2 KV heads x 32 channels, for K and for V.
@@ -47,19 +55,24 @@ def set_coordinator_drains(station, is_drained):
         wait_for_reply(replica, "/v1/status", is_expected=has_drain_state)
 
 
-def run_held_requests(station, request_count):
-    """Runs the next `request_count` requests of a drained station on drained coordinators."""
+def start_held_requests(station, request_count):
+    """Starts the next `request_count` requests of a drained station on drained coordinators."""
 
     def are_all_held(state):
         return len(state["held_request_ids"]) == request_count
-
-    def are_all_finished(requests):
-        return all(request["state"] not in ("queued", "running") for request in requests["data"])
 
     replica = station.replicas[0]
     wait_for_reply(replica, "/v1/maintenance", is_expected=are_all_held)
     set_coordinator_drains(station, True)
     wait_for_reply(replica, f"{DRAINS_PATH}/station", "DELETE")
+
+
+def run_held_requests(station, request_count):
+    def are_all_finished(requests):
+        return all(request["state"] not in ("queued", "running") for request in requests["data"])
+
+    replica = station.replicas[0]
+    start_held_requests(station, request_count)
     wait_for_reply(replica, "/v1/requests", is_expected=are_all_finished)
     wait_for_reply(replica, f"{DRAINS_PATH}/station", "POST")
     set_coordinator_drains(station, False)
@@ -77,6 +90,18 @@ def run_workload_with_fixed_owners(station, document, batch_sizes):
         for batch_size in batch_sizes:
             run_held_requests(station, batch_size)
         return future.result()
+
+
+@contextmanager
+def run_traffic_with_fixed_owners(station, client_count, **options):
+    """As run_workload_with_fixed_owners, for one request of each client of run_checked_traffic."""
+    wait_for_reply(station.replicas[0], f"{DRAINS_PATH}/station", "POST")
+    with start_traffic(station, client_count, **options) as traffic:
+        start_held_requests(station, client_count)
+        traffic.wait_for_tokens()
+        yield traffic
+        set_coordinator_drains(station, False)
+    check_history(station, traffic.history)
 
 
 @pytest.mark.parametrize("budget_bytes", [0, 5 * BLOCK_BYTES, None])
@@ -113,7 +138,7 @@ def test_prefix_is_reused_across_owners_and_turns(launch_station, arguments):
 @pytest.mark.parametrize("action", ["reboot", "wipe"])
 def test_rebuilt_shares_carry_the_sessions(launch_station, action):
     station = launch_station("--faulty-devices", "--resident-cache-bytes", 0)
-    with run_checked_traffic(station, **LONG_SESSIONS) as traffic:
+    with run_traffic_with_fixed_owners(station, **LONG_SESSIONS) as traffic:
         start_two_liars(station, traffic)
         sessions = traffic.list_open_requests()
         traffic.apply_fault("kill", "device:0,12")
