@@ -92,19 +92,27 @@ def test_interrupted_member_commands_lose_nothing(cooperative, station, tmp_path
 def test_interrupted_station_key_commands_can_be_repeated(station):
     option = ("--directory", station.directory)
 
+    def revoke_key(user):
+        """Returns the error. The killed command's write may cause one conflict, if it is late."""
+        command = (get_binary_path(), "key", "revoke", user, *option)
+        error = subprocess.run(command, capture_output=True, text=True).stderr
+        if "another command has followed its expected revision" in error:
+            error = subprocess.run(command, capture_output=True, text=True).stderr
+        return error
+
     def check_step(run, index):
         user = f"user-{index}"
         creation = run("key", "create", user, *option)
         if creation.returncode != 0:
             # The key may exist although nobody has it, and the revocation fences a late creation.
-            subprocess.run((get_binary_path(), "key", "revoke", user, *option), capture_output=True)
+            assert (error := revoke_key(user)) == "" or "has no key" in error
             key = run_command(get_binary_path(), "key", "create", user, *option).strip()
         else:
             key = creation.stdout.strip()
         assert is_key_accepted(station, key)
         revocation = run("key", "revoke", user, *option)
         if revocation.returncode != 0:
-            run_command(get_binary_path(), "key", "revoke", user, *option)
+            assert revoke_key(user) == ""
         assert not is_key_accepted(station, key)
         return creation if creation.returncode != 0 else revocation
 
