@@ -168,7 +168,9 @@ class Session:
 
     def _cancel_request(self, replica: ApiClient) -> None:
         path = f"/v1/requests/{self._history.request_id}"
-        replica.fetch_text(path, "DELETE", timeout_s=self._read_timeout_s)
+        with replica.send_request("DELETE", path, timeout_s=self._read_timeout_s) as response:
+            check_response_status(response)
+            response.read()
         self._finish_session("cancelled")
 
     def _record_event(self, description: str) -> None:
