@@ -3,6 +3,7 @@
 import subprocess
 import time
 
+from benchmark_tool.figures import format_request_times
 from benchmark_tool.station_driver import StationDriver
 from load_tool.errors import LoadToolError
 from load_tool.history import ClientHistory
@@ -30,12 +31,13 @@ def measure_audit(driver: StationDriver, prompt_token_count: int) -> str:
         raise LoadToolError(
             f"the audit is {state}; the variant needs --coordinator-option audit=idle or =required"
         )
-    text = f"{_format_times(first)}, passed {audit_s:.1f} s later"
+    text = f"{format_request_times(first)}, passed {audit_s:.1f} s later"
     if audit_s < IDLE_DELAY_S / 2:
         return text
     _ask_question(driver, prompt_token_count)
     time.sleep((IDLE_DELAY_S + audit_s) / 2)
-    return f"{text}; during an audit: {_format_times(_ask_question(driver, prompt_token_count))}"
+    interrupting = _ask_question(driver, prompt_token_count)
+    return f"{text}; during an audit: {format_request_times(interrupting)}"
 
 
 def _ask_question(driver: StationDriver, prompt_token_count: int) -> ClientHistory:
@@ -52,10 +54,3 @@ def _wait_for_audits(driver: StationDriver) -> float:
         timeout_s=3600,
     )
     return time.monotonic() - start_s
-
-
-def _format_times(client: ClientHistory) -> str:
-    if not client.token_times_s:
-        return client.outcome
-    first_s, last_s = (client.token_times_s[index] - client.submitted_s for index in (0, -1))
-    return f"first token {first_s:.2f} s, completion {last_s:.2f} s"

@@ -36,6 +36,13 @@ def format_gap_change(clients: list[ClientHistory], start_s: float, end_s: float
     return f"before: {format_gaps(before)}; during: {format_gaps(during)}"
 
 
+def format_request_times(client: ClientHistory) -> str:
+    if not client.token_times_s:
+        return client.outcome
+    first_s, last_s = (client.token_times_s[index] - client.submitted_s for index in (0, -1))
+    return f"first token {first_s:.2f} s, completion {last_s:.2f} s"
+
+
 def format_throughput(history: RunHistory) -> str:
     summary = summarize_history(history)
     gaps = _format_percentiles(summary["gap_s"], 2, "p50", "p99", "max")

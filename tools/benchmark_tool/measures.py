@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from benchmark_tool import audits, decode_window, figures, lone_question, rooflines
+from benchmark_tool import audits, decode_window, figures, lone_question, rooflines, shared_station
 from benchmark_tool.limits import run_prompts
 from benchmark_tool.lone_question import LONG_PROMPT_TOKEN_COUNT, QUESTION_TOKEN_COUNT
 from benchmark_tool.station_driver import SESSION_COUNT, StationDriver
@@ -176,6 +176,8 @@ MEASURES: dict[str, tuple[Callable[[StationDriver, int], str], int]] = {
     "question": (lone_question.measure_question, QUESTION_TOKEN_COUNT),
     "audit": (audits.measure_audit, QUESTION_TOKEN_COUNT),
     "long-prompt": (lone_question.measure_long_prompt, 6),
+    "beside-batch": (shared_station.measure_beside_batch, 2000),
+    "beside-user": (shared_station.measure_beside_user, 64),
     "burst": (measure_peak, SESSION_COUNT),
     "peak": (measure_peak, PEAK_REQUEST_COUNT),
     "fault-cost": (measure_fault_cost, PEAK_REQUEST_COUNT),
