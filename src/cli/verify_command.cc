@@ -1,13 +1,12 @@
 #include <fmt/format.h>
 
-#include <array>
 #include <memory>
+#include <set>
 
+#include "api/chat_export.h"
 #include "api/receipt.h"
 #include "base/file.h"
 #include "cli/command.h"
-#include "client/station_client.h"
-#include "library/passage.h"
 #include "model/model_text.h"
 #include "model/reference_generator.h"
 #include "schema/exact_json.h"
@@ -20,45 +19,9 @@ struct VerifyOptions {
   std::filesystem::path file;
   std::filesystem::path model_directory;
   std::filesystem::path ca_file;
+  std::string system_prompt;
   size_t thread_count = GetAvailableCpuCount();
 };
-
-// What a chat template writes directly before and after each question, without outer whitespace.
-struct QuestionDelimiters {
-  std::string opening;
-  std::string closing;
-};
-
-// Keeps what the first, a middle and the last question of a chat have in common.
-Result<QuestionDelimiters> FindQuestionDelimiters(const text::TextCodec& codec) {
-  const std::string marker = "Marker7391";
-  const text::ChatMessage question{.role = "user", .content = marker};
-  const text::ChatMessage answer{.role = "assistant", .content = "Answer"};
-  const std::array messages = {question, answer, question, answer, question};
-  CODEDLM_ASSIGN_OR_RETURN(const std::vector<TokenId> tokens, codec.EncodeChat(messages));
-  std::string prompt;
-  for (const TokenId token : tokens) prompt += codec.GetTokenSpelling(token);
-  std::optional<QuestionDelimiters> common;
-  for (size_t index = prompt.find(marker); index != std::string::npos;
-       index = prompt.find(marker, index + 1)) {
-    const std::string before = CLI::detail::trim_copy(prompt.substr(0, index));
-    const std::string after = CLI::detail::trim_copy(prompt.substr(index + marker.size()));
-    if (!common) common = {before, after};
-    while (!before.ends_with(common->opening)) common->opening.erase(0, 1);
-    while (!after.starts_with(common->closing)) common->closing.pop_back();
-  }
-  return common.value_or(QuestionDelimiters());
-}
-
-// The page puts attachments and library passages, which end with a line break, before a question.
-bool IsLastQuestion(const std::string& prompt, const std::string& question,
-                    const QuestionDelimiters& delimiters, bool may_follow_documents) {
-  std::string text = CLI::detail::trim_copy(prompt.substr(0, prompt.rfind(delimiters.closing)));
-  if (question.empty() || !text.ends_with(question)) return false;
-  text.resize(text.size() - question.size());
-  return (may_follow_documents && text.ends_with('\n')) ||
-         CLI::detail::trim_copy(text).ends_with(delimiters.opening);
-}
 
 // An export repeats these members of a receipt, or has null for them.
 Status CheckRepeatedMembers(const Json& request, const Json& receipt) {
@@ -68,6 +31,20 @@ Status CheckRepeatedMembers(const Json& request, const Json& receipt) {
       return MakeError(StatusCode::kCorruption, "its '{}' differs from that of its receipt", name);
   }
   return {};
+}
+
+// `turn` has at least one request, and each has a verified receipt.
+Status CheckExportedAnswer(const Json& turn) {
+  const Json& requests = turn["requests"];
+  for (const auto& [name, receipt_name] :
+       {std::pair("answer", "text"), std::pair("reasoning", "reasoning_content")}) {
+    if (GetMember(turn, name) != api::JoinReceiptTexts(requests, requests.size(), receipt_name))
+      return MakeError(StatusCode::kCorruption, "its '{}' differs from that of its receipts", name);
+  }
+  // A turn is also incomplete if the station has refused its continuation.
+  const Json& outcome = GetMember(turn, "outcome");
+  if (outcome == "incomplete" || outcome == requests.back()["receipt"]["finish_reason"]) return {};
+  return MakeError(StatusCode::kCorruption, "its 'outcome' differs from that of its receipt");
 }
 
 class ReceiptVerifier {
@@ -102,7 +79,8 @@ class ReceiptVerifier {
   }
 
   // For a turn of the chat page's export.
-  Status VerifyTurn(const Json& turn, bool has_documents) {
+  Status VerifyTurn(const Json& turns, size_t turn_index, std::string_view system_prompt) {
+    const Json& turn = turns[turn_index];
     const Json& requests = GetMember(turn, "requests");
     if (!requests.is_array() || requests.empty())
       return MakeError(StatusCode::kInvalidArgument, "it has no request");
@@ -115,16 +93,21 @@ class ReceiptVerifier {
       }
       CODEDLM_RETURN_IF_ERROR(VerifyReceipt(receipt));
       CODEDLM_RETURN_IF_ERROR(CheckRepeatedMembers(request, receipt));
+      if (!request_ids_.insert(FormatJson(receipt["id"])).second) {
+        return MakeError(StatusCode::kCorruption, "the export repeats request {}",
+                         AbbreviateJson(receipt["id"]));
+      }
     }
-    CODEDLM_RETURN_IF_ERROR(CheckDocuments(turn, requests[0]["receipt"]["prompt"]));
-    for (const auto& [name, receipt_name] :
-         {std::pair("answer", "text"), std::pair("reasoning", "reasoning_content")}) {
-      if (GetMember(turn, name) != JoinTexts(requests, receipt_name))
-        return MakeError(StatusCode::kCorruption, "its '{}' differs from that of its receipts",
-                         name);
+    CODEDLM_RETURN_IF_ERROR(CheckExportedAnswer(turn));
+    for (size_t index = 0; index < requests.size(); ++index) {
+      CODEDLM_RETURN_IF_ERROR(
+          api::CheckExportedPrompt(served_.codec, system_prompt, turns, turn_index, index));
     }
-    return CheckQuestion(GetMember(turn, "question"), requests[0]["receipt"]["prompt"],
-                         has_documents);
+    if (const size_t count = requests[0]["first_turn_index"]; count > 0) {
+      fmt::print("  The prompt of turn {} starts at turn {}, and proves no turn before that.\n",
+                 turn_index + 1, count + 1);
+    }
+    return {};
   }
 
   static std::string GetAuthorityFingerprint(const X509& authority) {
@@ -156,74 +139,21 @@ class ReceiptVerifier {
                      std::ranges::mismatch(answer, request.answer).in1 - answer.begin());
   }
 
-  // Fails unless `prompt` has each passage and attachment of `turn`, as the page writes them.
-  Status CheckDocuments(const Json& turn, const std::string& prompt) const {
-    std::vector<std::string> texts;
-    for (const Json& passage : GetMember(turn, "passages")) {
-      const int64_t page = ConvertToInteger(GetMember(passage, "page")).value_or(0);
-      texts.push_back(
-          library::FormatPassage({client::GetText(passage, "document"), static_cast<uint32_t>(page),
-                                  client::GetText(passage, "text")}));
-    }
-    for (const Json& file : GetMember(turn, "attachments")) {
-      texts.push_back(fmt::format("[File: {0}]\n{1}\n[End of file: {0}]",
-                                  client::GetText(file, "name"), client::GetText(file, "text")));
-    }
-    for (const std::string& text : texts) {
-      if (prompt.find(text) != std::string::npos) continue;
-      CODEDLM_ASSIGN_OR_RETURN(const auto tokens, served_.codec.EncodeAnswerStart(text));
-      std::string normalized_text;
-      for (const TokenId token : tokens) normalized_text += served_.codec.GetTokenSpelling(token);
-      if (prompt.find(CLI::detail::trim_copy(normalized_text)) != std::string::npos) continue;
-      return MakeError(StatusCode::kCorruption, "the document text {} is not in its receipt",
-                       AbbreviateJson(text));
-    }
-    return {};
-  }
-
-  // As the page does, which removes a character that the limit has cut before it continues.
-  static std::string JoinTexts(const Json& requests, const char* name) {
-    constexpr std::string_view kReplacementCharacter = "\uFFFD";
-    std::string text;
-    for (const Json& request : requests) {
-      if (text.ends_with(kReplacementCharacter))
-        text.resize(text.size() - kReplacementCharacter.size());
-      text += request["receipt"].value(name, "");
-    }
-    return text;
-  }
-
-  // A template may trim the question, and a tokenizer may normalize it.
-  Status CheckQuestion(const Json& question, const std::string& prompt, bool has_documents) const {
-    if (!question.is_string()) return MakeError(StatusCode::kInvalidArgument, "it has no question");
-    const std::string text = CLI::detail::trim_copy(question.get<std::string>());
-    std::string normalized_text;
-    if (const auto tokens = served_.codec.EncodePrompt(text); tokens.IsOk()) {
-      for (const TokenId token : *tokens) normalized_text += served_.codec.GetTokenBytes(token);
-    }
-    CODEDLM_ASSIGN_OR_RETURN(const auto delimiters, FindQuestionDelimiters(served_.codec));
-    for (const std::string& form : {text, CLI::detail::trim_copy(normalized_text)}) {
-      if (IsLastQuestion(prompt, form, delimiters, has_documents)) return {};
-    }
-    return MakeError(StatusCode::kCorruption, "its 'question' differs from that of its receipt");
-  }
-
   const model::Model& model_;
   coordinator::ServedModel served_;
   ThreadPool pool_;
   std::string authority_fingerprint_;
   std::optional<model::ReferenceGenerator> reference_;
+  std::set<std::string> request_ids_;  // Of the turns so far.
 };
 
 // Checks every turn, so that one without a receipt does not hide the result of the others.
-Status VerifyExport(const Json& turns, ReceiptVerifier& verifier) {
+Status VerifyExport(const Json& turns, std::string_view system_prompt, ReceiptVerifier& verifier) {
   if (!turns.is_array() || turns.empty())
     return MakeError(StatusCode::kInvalidArgument, "the export has no turns");
   size_t failure_count = 0;
-  bool has_documents = false;  // A later question can carry the attachments of an earlier one.
   for (size_t index = 0; index < turns.size(); ++index) {
-    has_documents |= turns[index].contains("attachments") || turns[index].contains("passages");
-    const Status status = verifier.VerifyTurn(turns[index], has_documents);
+    const Status status = verifier.VerifyTurn(turns, index, system_prompt);
     if (status.IsOk()) continue;
     fmt::print("turn {} is not verified: {}\n", index + 1, status.GetMessage());
     ++failure_count;
@@ -260,7 +190,7 @@ Status VerifyFile(const VerifyOptions& options) {
   CODEDLM_ASSIGN_OR_RETURN(const model::Model model, model::Model::Open(options.model_directory));
   CODEDLM_ASSIGN_OR_RETURN(text::TextCodec codec, model::LoadTextCodec(model));
   ReceiptVerifier verifier(model, std::move(codec), options.thread_count, fingerprint);
-  return is_export ? VerifyExport(GetMember(root, "turns"), verifier)
+  return is_export ? VerifyExport(GetMember(root, "turns"), options.system_prompt, verifier)
                    : verifier.VerifyReceipt(root);
 }
 
@@ -270,6 +200,8 @@ CommandRegistration::Action DefineVerify(CLI::App& command) {
   command.add_option("--model", options->model_directory, "Model directory")->required();
   command.add_option("--ca-file", options->ca_file,
                      "The station's coordinator-ca.pem; without it, any station may have signed");
+  command.add_option("--system-prompt", options->system_prompt,
+                     "The station's system_prompt, if the chat template puts it into a question");
   command.add_option("--threads", options->thread_count, "Thread count; default: all CPUs")
       ->check(CLI::Range(1, 1024));
   return [options] {

@@ -1,5 +1,6 @@
 """Browser steps that the tests of all pages share."""
 
+import json
 import re
 import string
 
@@ -69,6 +70,12 @@ def wait_for_text(page):
 
 def click_button(page, name):
     page.get_by_role("button", name=name, exact=True).last.click()
+
+
+def download_json(page, button_name):
+    with page.expect_download() as download:
+        click_button(page, button_name)
+    return json.loads(download.value.path().read_text())
 
 
 def wait_for_outcome(page, text="Content not checked"):

@@ -1,24 +1,16 @@
 """The chat page with a coordinator that miscomputes."""
 
-import json
-
 from page_support import (
     assert_no_horizontal_overflow,
-    click_button,
     complete_turn,
+    download_json,
     fix_answer_length,
     open_page,
 )
 from playwright.sync_api import expect
 
-from audit_support import run_verify, start_miscomputing
+from audit_support import PROMPT_MISMATCH, run_verify, start_miscomputing
 from health_support import SMALL_STATION
-
-
-def download_json(page, button_name):
-    with page.expect_download() as download:
-        click_button(page, button_name)
-    return json.loads(download.value.path().read_text())
 
 
 def test_failed_answer_is_shown_beside_the_right_one_with_its_receipt(
@@ -29,11 +21,14 @@ def test_failed_answer_is_shown_beside_the_right_one_with_its_receipt(
     replica = station.replicas[1]
     open_page(page, replica)
     fix_answer_length(page, 200)
+    # The page must not learn the result of the audit before its reload.
+    page.route("**/v1/requests/*", lambda route: route.abort())
     complete_turn(page, "Never spray at noon")
     expect(page.locator(".audit")).to_have_text("Audit pending")
     wrong_answer = page.locator(".answer-text").inner_text()
     unaudited_export = download_json(page, "Export")
 
+    page.unroute("**/v1/requests/*")
     page.reload()
     expect(page.locator(".audit")).to_have_text(
         "Corrected: the first answer failed its audit. Audit passed"
@@ -50,9 +45,9 @@ def test_failed_answer_is_shown_beside_the_right_one_with_its_receipt(
     [request] = export["turns"][0]["requests"]
     for edit, cause in [
         ({"answer": wrong_answer}, "'answer' differs"),
-        ({"question": "Goodbye"}, "'question' differs"),
-        ({"question": "spray at noon"}, "'question' differs"),
-        ({"question": "Never spray"}, "'question' differs"),
+        ({"question": "Goodbye"}, PROMPT_MISMATCH),
+        ({"question": "spray at noon"}, PROMPT_MISMATCH),
+        ({"question": "Never spray"}, PROMPT_MISMATCH),
         ({"requests": [request | {"token_ids": [1]}]}, "'token_ids' differs"),
         (unaudited_export["turns"][0], "has no receipt"),
     ]:
@@ -75,4 +70,4 @@ def test_export_with_an_attachment_is_verified(page, launch_station, tiny_model,
         {"passages": [{"document": "a.pdf", "page": 1, "text": "2 ha"}]},
     ]:
         result = run_verify(export | {"turns": [export["turns"][0] | edit]}, tiny_model, tmp_path)
-        assert (result.returncode, "not in its receipt" in result.stdout) == (1, True)
+        assert (result.returncode, PROMPT_MISMATCH in result.stdout) == (1, True)

@@ -6,6 +6,8 @@ import subprocess
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path
 
+PROMPT_MISMATCH = "its question, its documents or the turns before it differ from its receipt"
+
 
 def run_verify(document, model, directory, *arguments):
     path = directory / "receipt.json"
