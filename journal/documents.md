@@ -22,6 +22,12 @@ Only the chosen ones were built, unless a row has a measurement.
 | | Any coordinator, with hashes in the security policy | Chosen. A worker cannot come from another origin, so PDF.js runs in the page: 1.0 s for 71,000 characters, with its loading |
 | Unzipping DOCX | JSZip | Debian 12 has no `libjs-jszip`, and `node-jszip` has no bundle for browsers |
 | | `DecompressionStream` | Chosen. With a gzip header and trailer around a member, the browser also checks its CRC |
+| A change in a directory from a backup | The later revision wins | The first design. It silently deleted the documents that the backup lacked |
+| | Refuse to sign unless a station is reachable | A reachable station can be as old as the backup |
+| | Merge by document | Needs a rule for two replacements of one document, and a wrong merge restores a withdrawn bulletin |
+| | Ancestors in the manifest, and a conflict | Chosen. Coordinators enforce it too, so an old station cannot pass the change on |
+| Pages of a DOCX file in the library | Word's `lastRenderedPageBreak` | The file that LibreOffice wrote has none, and a wrong page is an invented citation |
+| | No page numbers | Chosen |
 
 ## Measurements
 

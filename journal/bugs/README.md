@@ -356,6 +356,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [update-record-passes-key-check](update-record-passes-key-check.md): A backup that was copied over the directory passed the key check, and a spare got the replaced key
 - [update-record-restores-replaced-key](update-record-restores-replaced-key.md): `station update` made a replaced key valid again after a backup was copied over the directory
 - [update-without-boards-claims-success](update-without-boards-claims-success.md): An update that discovered no board said that all other boards were updated
+- [library-backup-replaces-newer-revision](library-backup-replaces-newer-revision.md): A change in a directory from a backup replaced a newer library
 
 ## Prompts and imports differed from their sources
 
@@ -381,6 +382,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [text-before-think-tag-dropped](text-before-think-tag-dropped.md): Text before `</think>` in a message, and a boolean result, did not reach the model
 - [tool-result-assigned-to-other-call](tool-result-assigned-to-other-call.md): A tool result stood in the prompt where another call's result belonged
 - [unicode-tables-change-tokens](unicode-tables-change-tokens.md): A build with newer Unicode tables gave other tokens and masks
+- [document-readers-change-values](document-readers-change-values.md): The readers of DOCX and PDF files changed values
 
 ## Clients, the proxy and the pages
 
@@ -422,12 +424,14 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [stale-tab-overwrites-answer](stale-tab-overwrites-answer.md): A frozen tab overwrote a finished answer with its first characters
 - [stop-during-outage-sends-no-cancel](stop-during-outage-sends-no-cancel.md): Stop during an outage never cancelled the request
 - [submission-applies-last-event-id](submission-applies-last-event-id.md): A new submission applied `Last-Event-ID` to its new answer
+- [library-upload-waits-for-dead-coordinator](library-upload-waits-for-dead-coordinator.md): `library add` waited for a revision that only a dead coordinator had
 
 ## Memory damage and evidence
 
 - [batch-output-precedes-audit](batch-output-precedes-audit.md): A batch's output file kept answers that then failed their audit
 - [size-limit-deletes-pending-audit](size-limit-deletes-pending-audit.md): A size limit could delete a request before its audit
 - [verify-accepts-shortened-question](verify-accepts-shortened-question.md): `codedlm verify` accepted an export whose question was shortened
+- [verify-accepts-reordered-turns](verify-accepts-reordered-turns.md): `codedlm verify` accepted an export whose turns were removed or reordered
 - [activation-bit-flip-changes-tokens](activation-bit-flip-changes-tokens.md): One flipped bit in a waiting pass changed the answer, and the wrong block stayed in the cache
 - [damaged-evidence-is-downloaded](damaged-evidence-is-downloaded.md): A damaged evidence file was downloaded although two intact copies existed
 - [evidence-list-hides-exclusions](evidence-list-hides-exclusions.md): `evidence list` said that nobody was excluded while a liar was

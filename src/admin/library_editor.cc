@@ -7,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/base64.h"
+#include "base/temporary_directory.h"
 #include "client/station_client.h"
 #include "client/terminal_text.h"
 #include "station/certificates.h"
@@ -45,11 +45,8 @@ Status ExchangeLibrary(client::StationClient& client, SharedLibraryStore& shared
     std::unique_lock lock(shared.mutex);
     CODEDLM_ASSIGN_OR_RETURN(const auto message, shared.store.ExchangeMessage(reply));
     lock.unlock();
-    const std::string body = FormatJson({{"message", EncodeBase64(message.SerializeAsString())}});
-    CODEDLM_ASSIGN_OR_RETURN(const Json response,
-                             client.FetchJson({"POST", "/v1/library/exchange", {}, body}));
-    if (!reply.ParseFromString(DecodeBase64(client::GetText(response, "message")).value_or("")))
-      return MakeError(StatusCode::kCorruption, "its reply is not a LibraryMessage");
+    CODEDLM_ASSIGN_OR_RETURN(reply,
+                             ParseLibraryReply(client.FetchJson(MakeLibraryRequest(message))));
     if (reply.version() == message.version() && !HasLibraryRequests(reply) &&
         !HasLibraryRequests(message) && idle_call_count > 0) {
       return {};
@@ -60,29 +57,34 @@ Status ExchangeLibrary(client::StationClient& client, SharedLibraryStore& shared
                    "a part of the library is damaged in both copies; add its document again");
 }
 
-Status WaitForLibraryIndex(client::StationClient& client, uint64_t revision) {
+Status WaitForLibraryIndex(client::StationClient& client, SharedLibraryStore& shared,
+                           uint64_t revision) {
   const auto deadline = std::chrono::steady_clock::now() + kIndexTimeout;
   for (; std::chrono::steady_clock::now() < deadline;
        std::this_thread::sleep_for(kIndexPollPeriod)) {
     const Result<Json> summary = client.FetchJson({.path = "/v1/library"});
     if (summary.IsOk() && GetMember(*summary, "revision") >= revision) return {};
-    // That route also fails while the index is built, but this one only if the station is down.
-    if (!summary.IsOk()) {
-      CODEDLM_RETURN_IF_ERROR(client.FetchJson({.path = "/v1/peers"}).GetStatus());
+    // The coordinator that received the revision may have failed before it passed it on. One that
+    // is still indexing may not reply in time, so an error is not final.
+    if (summary.IsOk()) {
+      static_cast<void>(ExchangeLibrary(client, shared));
+    } else if (!client.FetchJson({.path = "/v1/peers"}).IsOk()) {
+      // The station is down, or has no store and so serves no search. The exchange needs no store.
+      return ExchangeLibrary(client, shared);
     }
   }
   return MakeError(StatusCode::kUnavailable, "it has the library, but has not indexed it yet");
 }
 
-Status SynchronizeStationLibrary(const station::StationDirectory& station,
-                                 SharedLibraryStore& shared, bool waits_for_index) {
-  CODEDLM_ASSIGN_OR_RETURN(client::StationClient client,
-                           client::StationClient::Create({station.GetPath()}));
+Status SynchronizeStationLibrary(const LibraryCopy& copy, SharedLibraryStore& shared,
+                                 bool waits_for_index) {
+  CODEDLM_RETURN_IF_ERROR(copy.status);
+  client::StationClient client = *copy.client;
   CODEDLM_RETURN_IF_ERROR(ExchangeLibrary(client, shared));
   std::unique_lock lock(shared.mutex);
   const uint64_t revision = shared.store.GetManifest().content.revision();
   lock.unlock();
-  return waits_for_index ? WaitForLibraryIndex(client, revision) : Status();
+  return waits_for_index ? WaitForLibraryIndex(client, shared, revision) : Status();
 }
 
 }  // namespace
@@ -101,7 +103,18 @@ Status LibraryEditor::CheckManifestIntact() const {
 
 Status LibraryEditor::ChangeDocuments(const std::vector<library::DocumentText>& added_documents,
                                       const std::vector<std::string>& removed_names) {
-  ExchangeWithStations(/*waits_for_index=*/false);
+  const std::vector<LibraryCopy> copies = FetchCopies();
+  CODEDLM_RETURN_IF_ERROR(CheckLibraryConflict(copies));
+  const std::map<std::string, Status> outcomes =
+      ExchangeWithStations(copies, /*waits_for_index=*/false);
+  for (const LibraryCopy& copy : copies) {
+    if (copy.manifest.version <= store_.GetManifest().version) continue;
+    return MakeError(StatusCode::kUnavailable,
+                     "the library is unchanged, because the later revision {} of station {} could "
+                     "not be fetched: {}",
+                     FormatRevisionId(copy.manifest), copy.station_name,
+                     outcomes.at(copy.station_name).GetMessage());
+  }
   CODEDLM_RETURN_IF_ERROR(CheckManifestIntact());
   std::map<std::string, proto::LibraryManifest::Document> documents_by_name;
   for (const auto& document : GetManifest().documents())
@@ -112,14 +125,52 @@ Status LibraryEditor::ChangeDocuments(const std::vector<library::DocumentText>& 
   }
   std::vector<std::string> parts;
   for (const library::DocumentText& text : added_documents)
-    documents_by_name[text.name] = library::EncodeDocument(text.name, text.pages, parts);
+    documents_by_name[text.name] =
+        library::EncodeDocument(text.name, text.pages, parts, text.has_page_numbers);
   std::vector<proto::LibraryManifest::Document> documents;
   documents.reserve(documents_by_name.size());
   for (auto& [name, document] : documents_by_name) documents.push_back(std::move(document));
+  return SignRevision(documents, parts, {});
+}
+
+Status LibraryEditor::KeepRevision(const std::string& revision_id) {
+  const std::vector<LibraryCopy> copies = FetchCopies();
+  const auto kept = std::ranges::find_if(copies, [&](const LibraryCopy& copy) {
+    return !copy.manifest.version.empty() && FormatRevisionId(copy.manifest) == revision_id;
+  });
+  if (kept == copies.end())
+    return MakeError(StatusCode::kNotFound, "no reachable copy has the revision {}", revision_id);
+  std::vector<std::string> parts;
+  if (kept->client) {
+    const TemporaryDirectory directory;
+    library::LibraryStore source(directory.GetPath(), SharePublicKey(cooperative_.GetRegistry()));
+    SharedLibraryStore shared{source};
+    CODEDLM_RETURN_IF_ERROR(SynchronizeStationLibrary(*kept, shared, /*waits_for_index=*/false));
+    for (const Digest& digest : kept->manifest.part_digests) {
+      CODEDLM_ASSIGN_OR_RETURN(parts.emplace_back(), source.ReadPart(digest));
+    }
+  }
+  std::vector<library::Manifest> manifests;
+  manifests.reserve(copies.size());
+  for (const LibraryCopy& copy : copies) manifests.push_back(copy.manifest);
+  const auto& documents = kept->manifest.content.documents();
+  return SignRevision({documents.begin(), documents.end()}, parts, manifests);
+}
+
+std::vector<LibraryCopy> LibraryEditor::FetchCopies() const {
+  std::vector<LibraryCopy> copies = FetchLibraryCopies(cooperative_, store_);
+  copies.insert(copies.begin(), {.manifest = store_.GetManifest()});
+  return copies;
+}
+
+Status LibraryEditor::SignRevision(const std::vector<proto::LibraryManifest::Document>& documents,
+                                   const std::vector<std::string>& new_parts,
+                                   const std::vector<library::Manifest>& replaced_manifests) {
   CODEDLM_ASSIGN_OR_RETURN(
       const auto signing_key,
       station::ReadPrivateKey(cooperative_.GetDirectory().GetSigningKeyFile()));
-  return store_.SignRevision(*signing_key, documents, parts, std::time(nullptr));
+  return store_.SignRevision(*signing_key, documents, new_parts, std::time(nullptr),
+                             replaced_manifests);
 }
 
 Status LibraryEditor::SynchronizeLibrary() {
@@ -127,7 +178,9 @@ Status LibraryEditor::SynchronizeLibrary() {
   // A station's later revision needs another round for the others.
   for (std::optional<std::string> version; version != store_.GetManifest().version;) {
     version = store_.GetManifest().version;
-    outcomes = ExchangeWithStations(/*waits_for_index=*/true);
+    const std::vector<LibraryCopy> copies = FetchCopies();
+    CODEDLM_RETURN_IF_ERROR(CheckLibraryConflict(copies));
+    outcomes = ExchangeWithStations(copies, /*waits_for_index=*/true);
   }
   const auto confirmed_count =
       std::ranges::count_if(outcomes, [](const auto& entry) { return entry.second.IsOk(); });
@@ -146,16 +199,22 @@ Status LibraryEditor::SynchronizeLibrary() {
   return {};
 }
 
-std::map<std::string, Status> LibraryEditor::ExchangeWithStations(bool waits_for_index) {
+std::map<std::string, Status> LibraryEditor::ExchangeWithStations(
+    const std::vector<LibraryCopy>& copies, bool waits_for_index) {
+  // A coordinator with a new disk may not have its station's revision yet.
+  std::map<std::string, const LibraryCopy*> latest_copies;
+  for (const LibraryCopy& copy : copies) {
+    if (copy.station_name.empty()) continue;
+    const LibraryCopy*& latest = latest_copies.try_emplace(copy.station_name, &copy).first->second;
+    if (copy.status.IsOk() &&
+        (!latest->status.IsOk() || copy.manifest.version > latest->manifest.version))
+      latest = &copy;
+  }
   SharedLibraryStore shared{store_};
   std::map<std::string, std::future<Status>> calls;
-  for (const cooperative::RegistryRecord& record :
-       cooperative_.GetRegistry().ListRecords(cooperative::kStationRecordPrefix)) {
-    if (record.is_revoked) continue;
-    calls[record.GetSubject()] =
-        std::async(std::launch::async, SynchronizeStationLibrary,
-                   cooperative_.GetDirectory().GetStation(record.GetSubject()), std::ref(shared),
-                   waits_for_index);
+  for (const auto& [name, copy] : latest_copies) {
+    calls[name] = std::async(std::launch::async, SynchronizeStationLibrary, std::cref(*copy),
+                             std::ref(shared), waits_for_index);
   }
   std::map<std::string, Status> outcomes;
   for (auto& [name, call] : calls) outcomes[name] = call.get();

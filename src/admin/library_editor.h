@@ -4,13 +4,15 @@
 #include <string>
 #include <vector>
 
+#include "admin/library_copies.h"
 #include "library/document_reader.h"
 #include "library/library_store.h"
 #include "station/cooperative_registry.h"
 
 namespace codedlm::admin {
 
-// The library in a cooperative's directory. `cooperative` must outlive this object.
+// The library in a cooperative's directory. `cooperative` must outlive this object. While two
+// reachable copies conflict, each method but KeepRevision fails with kConflict and changes nothing.
 class LibraryEditor {
  public:
   explicit LibraryEditor(station::CooperativeRegistry& cooperative);
@@ -26,10 +28,19 @@ class LibraryEditor {
   // Exchanges the library with one coordinator of each station, and prints the result. Fails if no
   // station has the revision afterwards, although the cooperative has one.
   Status SynchronizeLibrary();
+  // Signs a revision that has the documents of the copy with `revision_id`, a result of
+  // FormatRevisionId, and that replaces every reachable copy.
+  Status KeepRevision(const std::string& revision_id);
 
  private:
+  // Returns the directory's copy, and then that of each coordinator.
+  std::vector<LibraryCopy> FetchCopies() const;
+  Status SignRevision(const std::vector<proto::LibraryManifest::Document>& documents,
+                      const std::vector<std::string>& new_parts,
+                      const std::vector<library::Manifest>& replaced_manifests);
   // Returns the outcome by the station's name.
-  std::map<std::string, Status> ExchangeWithStations(bool waits_for_index);
+  std::map<std::string, Status> ExchangeWithStations(const std::vector<LibraryCopy>& copies,
+                                                     bool waits_for_index);
 
   station::CooperativeRegistry& cooperative_;
   library::LibraryStore store_;

@@ -64,8 +64,9 @@ Result<Json> SearchLibrary(const std::string& question, const coordinator::Share
   }
   Json passages = Json::array();
   for (const library::Passage& passage : result.passages) {
-    passages.push_back(
-        {{"document", passage.document_name}, {"page", passage.page}, {"text", passage.text}});
+    passages.push_back({{"document", passage.document_name},
+                        {"page", passage.page == 0 ? Json() : Json(passage.page)},
+                        {"text", passage.text}});
   }
   return Json{{"revision", result.revision},
               {"passages", passages},

@@ -29,21 +29,28 @@ Result<std::vector<library::DocumentText>> ReadLibraryDocuments(
                    paths.size() - documents.size(), paths.size());
 }
 
+std::string DescribeDocumentPages(const library::DocumentText& document) {
+  if (!document.has_page_numbers) return "no page numbers";
+  return fmt::format("{} page{}{}", document.pages.size(), document.pages.size() == 1 ? "" : "s",
+                     document.unreadable_pages.empty()
+                         ? ""
+                         : ". Pages without readable text: " + document.unreadable_pages);
+}
+
 CommandRegistration::Action DefineLibraryAdd(CLI::App& command) {
   const auto paths = std::make_shared<std::vector<std::filesystem::path>>();
   const auto encoding = std::make_shared<std::string>();
-  command.add_option("files", *paths, "PDF or text files")->required()->check(CLI::ExistingFile);
+  command.add_option("files", *paths, "PDF, DOCX, CSV or text files")
+      ->required()
+      ->check(CLI::ExistingFile);
   command.add_option("--encoding", *encoding, "Of text files that are not Unicode");
   return DefineRegistryAction(command, [=](station::CooperativeRegistry& cooperative) -> Status {
     CODEDLM_ASSIGN_OR_RETURN(const auto documents, ReadLibraryDocuments(*paths, *encoding));
     admin::LibraryEditor editor(cooperative);
     CODEDLM_RETURN_IF_ERROR(editor.ChangeDocuments(documents, {}));
     for (const library::DocumentText& document : documents) {
-      fmt::print("Added {}: {} page{}.{}\n", client::ReplaceControlCharacters(document.name),
-                 document.pages.size(), document.pages.size() == 1 ? "" : "s",
-                 document.unreadable_pages.empty()
-                     ? ""
-                     : " Pages without readable text: " + document.unreadable_pages + ".");
+      fmt::print("Added {}: {}.\n", client::ReplaceControlCharacters(document.name),
+                 DescribeDocumentPages(document));
     }
     return editor.SynchronizeLibrary();
   });
@@ -74,8 +81,14 @@ CommandRegistration::Action DefineLibraryList(CLI::App& command) {
 }
 
 CommandRegistration::Action DefineLibrarySync(CLI::App& command) {
-  return DefineRegistryAction(command, [](station::CooperativeRegistry& cooperative) {
-    return admin::LibraryEditor(cooperative).SynchronizeLibrary();
+  const auto revision_id = std::make_shared<std::string>();
+  command
+      .add_option("--keep", *revision_id, "After a conflict: the revision that replaces the others")
+      ->type_name("ID");
+  return DefineRegistryAction(command, [=](station::CooperativeRegistry& cooperative) -> Status {
+    admin::LibraryEditor editor(cooperative);
+    if (!revision_id->empty()) CODEDLM_RETURN_IF_ERROR(editor.KeepRevision(*revision_id));
+    return editor.SynchronizeLibrary();
   });
 }
 

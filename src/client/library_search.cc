@@ -53,8 +53,9 @@ Result<LibraryPassages> SearchLibrary(StationClient& client, const std::string& 
   CODEDLM_RETURN_IF_ERROR(response.GetStatus());
   std::string text;
   for (const Json& passage : GetMember(*response, "passages")) {
-    text += fmt::format("{}, page {}:\n  {}\n", GetText(passage, "document"),
-                        FormatJson(GetMember(passage, "page")),
+    const Json& page = GetMember(passage, "page");
+    text += fmt::format("{}{}:\n  {}\n", GetText(passage, "document"),
+                        page.is_null() ? "" : ", page " + FormatJson(page),
                         boost::algorithm::replace_all_copy(GetText(passage, "text"), "\n", "\n  "));
   }
   return LibraryPassages{GetText(*response, "prompt_prefix"), ReplaceControlCharacters(text)};

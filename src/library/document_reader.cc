@@ -1,18 +1,16 @@
 #include "library/document_reader.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/split.hpp>
-#include <cmath>
-#include <fstream>
-#include <sstream>
 
-#include "base/child_process.h"
 #include "base/file.h"
-#include "base/temporary_directory.h"
 #include "base/utf8.h"
 #include "cooperative/csv_table.h"
+#include "library/docx_reader.h"
 #include "library/keywords.h"
+#include "library/passage.h"
+#include "library/pdf_reader.h"
 
 namespace codedlm::library {
 namespace {
@@ -26,86 +24,11 @@ Status MakeDocumentError(std::string message) {
   return {StatusCode::kInvalidArgument, std::move(message)};
 }
 
-struct PdfWord {
-  double left = 0;
-  double top = 0;
-  double right = 0;
-  double bottom = 0;
-  std::string text;
-};
-
-// Parses a line of `pdftotext -bbox`. Returns nullopt if it has no word.
-std::optional<PdfWord> ParsePdfWord(const std::string& line) {
-  PdfWord word;
-  std::istringstream stream(line);
-  for (double* coordinate : {&word.left, &word.top, &word.right, &word.bottom}) {
-    stream.ignore(std::ssize(line), '"') >> *coordinate;
-    stream.ignore();
-  }
-  std::getline(stream.ignore(), word.text, '<');
-  if (!stream || !line.ends_with("</word>") || word.text.empty()) return std::nullopt;
-  for (const auto& [entity, character] : {std::pair("&lt;", "<"),
-                                          {"&gt;", ">"},
-                                          {"&quot;", "\""},
-                                          {"&apos;", "'"},
-                                          {"&#34;", "\""},
-                                          {"&amp;", "&"}}) {
-    boost::algorithm::replace_all(word.text, entity, character);
-  }
-  return word;
-}
-
-// The plain output of pdftotext would join "10" and a raised "3" to "103".
-std::string_view FindWordSeparator(const PdfWord& previous, const PdfWord& word) {
-  const double height = std::max(previous.bottom - previous.top, word.bottom - word.top);
-  const double rise = (previous.bottom - word.bottom) / height;
-  if (std::abs(rise) > 0.7) return "\n";
-  if (std::abs(word.left - previous.right) > 0.1 * height) return " ";
-  const bool is_number = std::isdigit(static_cast<uint8_t>(word.text.back())) != 0;
-  const bool follows_number = std::isdigit(static_cast<uint8_t>(previous.text.back())) != 0;
-  return rise > 0.15 && is_number && follows_number ? "^" : "";
-}
-
-// Converts the output of `pdftotext -bbox` to text with a form feed after each page.
-std::string JoinPdfWords(std::istream& input) {
-  std::string text;
-  std::optional<PdfWord> previous;
-  for (std::string line; text.size() <= kMaxDocumentTextBytes && std::getline(input, line);) {
-    if (line.ends_with("</page>")) {
-      text += '\f';
-      previous.reset();
-    } else if (std::optional<PdfWord> word = ParsePdfWord(line)) {
-      if (previous) text += FindWordSeparator(*previous, *word);
-      std::ranges::replace(word->text, '\f', '\x01');  // An unmapped character ends no page.
-      text += word->text;
-      previous = std::move(word);
-    }
-  }
-  return text;
-}
-
-// The order of the content stream keeps the rows of a table, which the default order separates.
-Result<std::string> ExtractPdfText(const std::filesystem::path& path) {
-  if (!FindExecutable("pdftotext").IsOk())
-    return MakeDocumentError("reading a PDF needs pdftotext; install the package poppler-utils");
-  const TemporaryDirectory directory;
-  const std::filesystem::path output = directory.GetPath() / "text";
-  const Status status = RunProcess(
-      {"pdftotext", "-raw", "-bbox", "-enc", "UTF-8", absolute(path).string(), output.string()});
-  if (status.GetMessage().find("Incorrect password") != std::string::npos)
-    return MakeDocumentError("the PDF is encrypted; save a copy without a password");
-  if (!status.IsOk()) return MakeDocumentError("the PDF is damaged: " + status.GetMessage());
-  std::ifstream input(output);
-  if (!input) return MakeFileError("read", output);
-  return Utf8Decoder().DecodeBytes(JoinPdfWords(input));
-}
-
 Result<std::string> DecodeTextFile(std::string_view bytes, const std::string& encoding) {
   if (bytes.starts_with("\xff\xfe") || bytes.starts_with("\xfe\xff"))
     return cooperative::ConvertToUtf8(std::string(bytes), "UTF-16");
   if (bytes.find('\0') != std::string_view::npos || bytes.starts_with("{\\rtf")) {
-    return MakeDocumentError(
-        "it is neither a PDF nor a text file; save it as a PDF, which also fixes its page numbers");
+    return MakeDocumentError("it is no PDF, DOCX or text file; save it as a PDF");
   }
   if (IsValidUtf8(bytes)) return std::string(SkipByteOrderMark(bytes));
   if (!encoding.empty()) return cooperative::ConvertToUtf8(std::string(bytes), encoding);
@@ -159,6 +82,37 @@ Result<DocumentText> SplitDocument(const std::string& text, bool is_pdf) {
   return document;
 }
 
+Result<DocumentText> ExtractDocument(const std::filesystem::path& path, std::string_view bytes,
+                                     const std::string& encoding) {
+  if (bytes.starts_with("PK\3\4")) {
+    CODEDLM_ASSIGN_OR_RETURN(const std::string text, ExtractDocxText(bytes));
+    CODEDLM_ASSIGN_OR_RETURN(DocumentText document, SplitDocument(text, /*is_pdf=*/false));
+    document.has_page_numbers = false;
+    return document;
+  }
+  if (bytes.substr(0, kPdfHeaderSearchBytes).find("%PDF-") != std::string_view::npos) {
+    CODEDLM_ASSIGN_OR_RETURN(const std::string text, ExtractPdfText(path, kMaxDocumentTextBytes));
+    return SplitDocument(text, /*is_pdf=*/true);
+  }
+  // The container of Office's encrypted files, and of its formats before 2007.
+  if (bytes.starts_with("\xd0\xcf\x11\xe0")) {
+    return MakeDocumentError(
+        "it is encrypted, or in an older format of Office; save it as a PDF without a password");
+  }
+  // A failed download is often a web page under the document's name.
+  const std::string extension = boost::to_lower_copy(path.extension().string());
+  if (extension == ".pdf" || extension == ".docx")
+    return MakeDocumentError(
+        fmt::format("it is damaged: its content is not that of a {} file", extension));
+  CODEDLM_ASSIGN_OR_RETURN(const std::string text, DecodeTextFile(bytes, encoding));
+  CODEDLM_ASSIGN_OR_RETURN(DocumentText document, SplitDocument(text, /*is_pdf=*/false));
+  if ((extension == ".csv" || extension == ".tsv") && document.pages.size() == 1) {
+    document.pages = SplitTable(document.pages[0]);
+    document.has_page_numbers = false;
+  }
+  return document;
+}
+
 }  // namespace
 
 Result<DocumentText> ReadDocument(const std::filesystem::path& path, const std::string& encoding) {
@@ -172,12 +126,7 @@ Result<DocumentText> ReadDocument(const std::filesystem::path& path, const std::
         fmt::format("it has {} bytes, and the limit is {}", size, kMaxDocumentFileBytes));
   }
   CODEDLM_ASSIGN_OR_RETURN(const Bytes bytes, ReadFile(path));
-  const bool is_pdf =
-      ViewText(bytes).substr(0, kPdfHeaderSearchBytes).find("%PDF-") != std::string_view::npos;
-  CODEDLM_ASSIGN_OR_RETURN(const std::string text, is_pdf
-                                                       ? ExtractPdfText(path)
-                                                       : DecodeTextFile(ViewText(bytes), encoding));
-  CODEDLM_ASSIGN_OR_RETURN(DocumentText document, SplitDocument(text, is_pdf));
+  CODEDLM_ASSIGN_OR_RETURN(DocumentText document, ExtractDocument(path, ViewText(bytes), encoding));
   document.name = NormalizeText(name);
   return document;
 }

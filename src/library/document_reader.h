@@ -13,9 +13,11 @@ struct DocumentText {
   std::vector<std::string> pages;  // Valid UTF-8.
   // The numbers of the pages of a PDF that have no readable text, such as "2, 5-7".
   std::string unreadable_pages;
+  // False for a DOCX file, whose pages depend on the program that shows it, and for a CSV file.
+  bool has_page_numbers = true;
 };
 
-// Reads a PDF with the program pdftotext, or a text file whose pages form feeds separate. Only the
+// Reads a PDF, a DOCX or CSV file, or a text file whose pages form feeds separate. Only the
 // operator's machine does this. `encoding` applies to a text file that is neither UTF-8 nor UTF-16
 // with a byte order mark, and may be empty. Fails, with the cause, if no page has text.
 Result<DocumentText> ReadDocument(const std::filesystem::path& path, const std::string& encoding);

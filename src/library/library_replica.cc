@@ -91,7 +91,7 @@ void LibraryReplica::ExchangeMessage(proto::LibraryMessage message,
 Result<std::optional<PassageIndex>> LibraryReplica::GetIndex() const {
   const auto has_later_revision = [&](const Link& link) {
     return link.IsLocal() && std::ranges::any_of(link.GetPeers(), [&](const auto& peer) {
-             return peer.second.version > snapshot_->version;
+             return HasLaterRevision(peer.second);
            });
   };
   if (!snapshot_ || (snapshot_->indexed_version.empty() && !snapshot_->version.empty()) ||
@@ -114,12 +114,18 @@ void LibraryReplica::RunOnDisk(std::function<void(DiskState&)> work, EventLoop::
                           [disk = disk_, snapshot, work = std::move(work)](size_t) {
                             work(*disk);
                             *snapshot = {disk->store->GetManifest().version,
-                                         disk->store->HasMissingParts(), disk->indexed_version};
+                                         disk->store->HasMissingParts(), disk->indexed_version,
+                                         disk->store->GetConflictingVersions()};
                           },
                       .on_done = guard_.WrapCallback([this, snapshot, done = std::move(on_done)] {
                         snapshot_ = *snapshot;
                         done();
                       })});
+}
+
+bool LibraryReplica::HasLaterRevision(const Peer& peer) const {
+  return peer.version > snapshot_->version &&
+         !snapshot_->conflicting_versions.contains(*peer.version);
 }
 
 void LibraryReplica::RunTick() {
@@ -148,7 +154,8 @@ void LibraryReplica::UpdateIndex(bool deletes_index) {
           index.DeleteIndex();
           *status = index.UpdateIndex(*disk.store);
         }
-        if (status->IsOk()) disk.indexed_version = disk.store->GetManifest().version;
+        // After a failure, the index may still have documents that were removed or replaced.
+        disk.indexed_version = status->IsOk() ? disk.store->GetManifest().version : "";
       },
       [this, status] {
         is_indexing_ = false;
@@ -164,7 +171,7 @@ void LibraryReplica::SelectSource() {
   std::optional<std::tuple<bool, TimePoint, Link*, uint32_t>> best;
   for (Link& link : links_) {
     for (const auto& [peer_index, peer] : link.GetPeers()) {
-      const bool has_data = peer.version > snapshot_->version ||
+      const bool has_data = HasLaterRevision(peer) ||
                             (peer.version == snapshot_->version && snapshot_->has_missing_parts);
       const bool is_due = peer.request_time == TimePoint() ||
                           loop_.GetTime() >= peer.request_time + 2 * kReplyTimeout;

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/event_loop.h"
@@ -35,7 +36,7 @@ class LibraryReplica {
                        std::function<void(Result<proto::LibraryMessage>)> on_done);
 
   // Returns nullopt if there is no library. Fails with kUnavailable until the index is usable, and
-  // while another coordinator of this station has a later revision.
+  // while another coordinator of this station has a later revision that does not conflict.
   Result<std::optional<PassageIndex>> GetIndex() const;
   // Builds the index again if `error`, which came from PassageIndex, means that it is damaged.
   void ReportIndexError(const Status& error);
@@ -49,6 +50,7 @@ class LibraryReplica {
     std::string version;
     bool has_missing_parts = false;
     std::string indexed_version;  // Empty while the index is not usable.
+    std::set<std::string> conflicting_versions;
   };
 
   struct Peer {
@@ -60,6 +62,7 @@ class LibraryReplica {
 
   // Runs `work` on the worker, and then updates snapshot_ and runs `on_done` on the loop.
   void RunOnDisk(std::function<void(DiskState&)> work, EventLoop::Task on_done);
+  bool HasLaterRevision(const Peer& peer) const;
   void RunTick();
   void UpdateIndex(bool deletes_index);
   void SelectSource();

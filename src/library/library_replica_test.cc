@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "library/library_fixture.h"
+#include "library/sqlite_database.h"
 #include "testing/fakes/simulated_network.h"
 #include "testing/fakes/simulated_task_runner.h"
 
@@ -37,10 +38,14 @@ class LibraryReplicaTest : public ::testing::Test, protected LibraryFixture {
   // Signs a document of several parts, and copies the revision to the directory of `id`.
   void SignRevision(const std::string& word, uint32_t id) {
     SignDocuments({{"a.txt", std::vector<std::string>(300, word + " " + std::string(700, '.'))}});
+    CopyRevision(store, id);
+  }
+
+  void CopyRevision(LibraryStore& source, uint32_t id) {
     LibraryStore copy(directories_[id].GetPath(), key);
     proto::LibraryMessage message;
-    while (copy.GetManifest().version != store.GetManifest().version)
-      message = *copy.ExchangeMessage(*store.ExchangeMessage(message));
+    while (copy.GetManifest().version != source.GetManifest().version)
+      message = *copy.ExchangeMessage(*source.ExchangeMessage(message));
   }
 
   bool HasWord(uint32_t id, const std::string& word) const {
@@ -100,6 +105,73 @@ TEST_F(LibraryReplicaTest, DamagedPartAndIndexAreReplaced) {
   EXPECT_EQ(coordinators_[1]->replica.GetIndex().GetStatus().GetCode(), StatusCode::kUnavailable);
   StartCoordinator(0);
   EXPECT_TRUE(WaitForWord(1, "rust"));
+}
+
+TEST_F(LibraryReplicaTest, FormerIndexIsNotServedAfterItsUpdateHasFailed) {
+  SignRevision("rust", 1);
+  StartCoordinator(1);
+  ASSERT_TRUE(WaitForWord(1, "rust"));
+  {
+    auto writer = SqliteDatabase::Open(directories_[1].GetPath() / "index-1.sqlite", false);
+    ASSERT_TRUE(writer->RunScript("BEGIN IMMEDIATE").IsOk());
+    SignRevision("blight", 0);
+    StartCoordinator(0);
+    scheduler_.RunFor(seconds(4));
+    EXPECT_EQ(coordinators_[1]->replica.GetIndex().GetStatus().GetCode(), StatusCode::kUnavailable);
+  }
+  EXPECT_TRUE(WaitForWord(1, "blight"));
+}
+
+TEST_F(LibraryReplicaTest, ConflictingRevisionReplacesNothingUntilOneDescendsFromBoth) {
+  SignRevision("rust", 1);
+  LibraryStore backup(directories_[1].GetPath(), key);
+  SignRevision("blight", 0);
+  std::vector<std::string> parts;
+  const auto document = EncodeDocument("b.txt", {"mildew"}, parts);
+  ASSERT_TRUE(backup.SignRevision(*key, {document}, parts, 1000).IsOk());
+  for (uint32_t id = 0; id < 2; ++id) StartCoordinator(id);
+  scheduler_.RunFor(seconds(60));
+  EXPECT_TRUE(HasWord(0, "blight"));
+  EXPECT_TRUE(HasWord(1, "mildew"));
+
+  parts.clear();
+  const auto kept_document = EncodeDocument("c.txt", {"smut"}, parts);
+  ASSERT_TRUE(store.SignRevision(*key, {kept_document}, parts, 0, {backup.GetManifest()}).IsOk());
+  CopyRevision(store, 2);
+  StartCoordinator(2);
+  for (uint32_t id = 0; id < 2; ++id) EXPECT_TRUE(WaitForWord(id, "smut"));
+}
+
+TEST_F(LibraryReplicaTest, PendingRevisionIsDiscardedWhenAConflictingOneIsInstalled) {
+  LibraryStore backup(directories_[1].GetPath(), key);
+  std::vector<std::string> parts;
+  const auto document = EncodeDocument("b.txt", {"mildew"}, parts);
+  ASSERT_TRUE(backup.SignRevision(*key, {document}, parts, 1000).IsOk());
+  proto::LibraryMessage message;
+  message.set_signed_manifest(backup.GetManifest().signed_bytes);
+  ASSERT_TRUE(*store.MergeData(message));
+  SignDocuments({{"a.txt", {"rust"}}});
+  EXPECT_EQ(store.MergeData(message).GetStatus().GetCode(), StatusCode::kConflict);
+  message.clear_signed_manifest();
+  message.add_parts(parts[0]);
+  EXPECT_FALSE(*store.MergeData(message));
+  EXPECT_EQ(store.GetManifest().content.revision(), 1);
+}
+
+TEST_F(LibraryReplicaTest, AncestorThatIsNoLongerListedIsStillReplaced) {
+  SignDocuments({});
+  std::vector<Manifest> manifests(1100);
+  for (size_t index = 0; index < manifests.size(); ++index) {
+    manifests[index].content.set_revision(index + 2);
+    manifests[index].version = fmt::format("{:020}-{:064}", index + 2, 0);
+  }
+  manifests.push_back(store.GetManifest());
+  ASSERT_TRUE(store.SignRevision(*key, {}, {}, 0, manifests).IsOk());
+  SignDocuments({});
+  EXPECT_EQ(store.GetManifest().content.ancestor_ids_size(), 1000);
+  for (const Manifest& manifest : manifests)
+    EXPECT_TRUE(DescendsFrom(store.GetManifest(), manifest));
+  EXPECT_FALSE(DescendsFrom(store.GetManifest(), {.version = fmt::format("{:020}-f", 500)}));
 }
 
 TEST_F(LibraryReplicaTest, StoreRefusesAnEarlierRevisionAndAnotherKey) {

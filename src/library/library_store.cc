@@ -13,15 +13,49 @@ constexpr std::string_view kManifestPurpose = "codedlm library manifest 1";
 constexpr size_t kMaxPendingManifestCount = 4;
 // With a manifest, they fit in the header of one frame.
 constexpr size_t kMaxPartsPerMessage = 6;
+constexpr size_t kEstimatedPageBytes = 3000;
+constexpr size_t kMaxConflictingVersionCount = 16;
+constexpr size_t kMaxAncestorCount = 1000;
+// Of a version: the revision, a hyphen and 64 bits of the digest.
+constexpr size_t kAncestorIdSize = 37;
+
+// Sets the revision and the ancestors of `content`.
+void SetAncestry(const std::vector<Manifest>& parents, int64_t unix_seconds,
+                 proto::LibraryManifest& content) {
+  uint64_t revision = std::max<int64_t>(unix_seconds, 0);
+  std::set<std::string> ids;
+  std::string max_omitted_id;
+  for (const Manifest& parent : parents) {
+    revision = std::max(revision, parent.content.revision() + 1);
+    ids.insert(parent.content.ancestor_ids().begin(), parent.content.ancestor_ids().end());
+    if (!parent.version.empty()) ids.insert(parent.version.substr(0, kAncestorIdSize));
+    max_omitted_id = std::max(max_omitted_id, parent.content.max_omitted_ancestor_id());
+  }
+  for (; ids.size() > kMaxAncestorCount; ids.erase(ids.begin()))
+    max_omitted_id = std::max(max_omitted_id, *ids.begin());
+  content.set_revision(revision);
+  content.mutable_ancestor_ids()->Add(ids.begin(), ids.end());
+  content.set_max_omitted_ancestor_id(max_omitted_id);
+}
 
 }  // namespace
 
+bool DescendsFrom(const Manifest& later, const Manifest& earlier) {
+  const std::string id = earlier.version.substr(0, kAncestorIdSize);
+  const auto& ancestor_ids = later.content.ancestor_ids();
+  return later.version == earlier.version || id <= later.content.max_omitted_ancestor_id() ||
+         std::binary_search(ancestor_ids.begin(), ancestor_ids.end(), id);
+}
+
 proto::LibraryManifest::Document EncodeDocument(const std::string& name,
                                                 const std::vector<std::string>& pages,
-                                                std::vector<std::string>& parts) {
+                                                std::vector<std::string>& parts,
+                                                bool has_page_numbers) {
   proto::LibraryManifest::Document document;
   document.set_name(name);
-  document.set_page_count(pages.size());
+  size_t text_bytes = 0;
+  for (const std::string& page : pages) text_bytes += page.size();
+  document.set_page_count(has_page_numbers ? pages.size() : 1 + text_bytes / kEstimatedPageBytes);
   proto::LibraryPart part;
   part.set_document_name(name);
   const auto close_part = [&] {
@@ -33,7 +67,7 @@ proto::LibraryManifest::Document EncodeDocument(const std::string& name,
     for (std::string& text : SplitPage(pages[index])) {
       if (part.ByteSizeLong() + 2 * kMaxPassageBytes > kMaxPartBytes) close_part();
       proto::LibraryPart::Passage& passage = *part.add_passages();
-      passage.set_page(index + 1);
+      passage.set_page(has_page_numbers ? index + 1 : 0);
       passage.set_text(std::move(text));
     }
   }
@@ -66,11 +100,12 @@ Result<std::string> LibraryStore::ReadPart(const Digest& digest) {
 
 Status LibraryStore::SignRevision(EVP_PKEY& signing_key,
                                   const std::vector<proto::LibraryManifest::Document>& documents,
-                                  const std::vector<std::string>& new_parts, int64_t unix_seconds) {
+                                  const std::vector<std::string>& new_parts, int64_t unix_seconds,
+                                  const std::vector<Manifest>& replaced_manifests) {
   proto::LibraryManifest content;
-  // With the time, it also follows the revisions that a restored backup lacks.
-  content.set_revision(
-      std::max<uint64_t>(installed_.content.revision() + 1, std::max<int64_t>(unix_seconds, 0)));
+  std::vector<Manifest> parents = replaced_manifests;
+  parents.push_back(installed_);
+  SetAncestry(parents, unix_seconds, content);
   content.mutable_documents()->Add(documents.begin(), documents.end());
   size_t page_count = 0;
   for (const auto& document : documents) page_count += document.page_count();
@@ -97,6 +132,7 @@ Result<bool> LibraryStore::MergeData(const proto::LibraryMessage& message) {
   bool has_new_data = false;
   if (!message.signed_manifest().empty()) {
     CODEDLM_ASSIGN_OR_RETURN(Manifest manifest, ParseManifest(message.signed_manifest()));
+    CODEDLM_RETURN_IF_ERROR(CheckDescent(manifest));
     has_new_data =
         manifest.version > installed_.version && !pending_manifests_.contains(manifest.version);
     if (has_new_data && pending_manifests_.size() == kMaxPendingManifestCount)
@@ -187,6 +223,17 @@ bool LibraryStore::IsPartListed(const Digest& digest) const {
          });
 }
 
+Status LibraryStore::CheckDescent(const Manifest& manifest) {
+  if (manifest.version <= installed_.version || DescendsFrom(manifest, installed_)) return {};
+  if (conflicting_versions_.size() == kMaxConflictingVersionCount)
+    conflicting_versions_.erase(conflicting_versions_.begin());
+  conflicting_versions_.insert(manifest.version);
+  return MakeError(StatusCode::kConflict,
+                   "revision {} of the library was not made from the installed revision {}; run "
+                   "`codedlm library sync`",
+                   manifest.content.revision(), installed_.content.revision());
+}
+
 Status LibraryStore::InstallCompleteManifest() {
   const auto complete =
       std::find_if(pending_manifests_.rbegin(), pending_manifests_.rend(),
@@ -198,6 +245,9 @@ Status LibraryStore::InstallCompleteManifest() {
   installed_ = std::move(complete->second);
   has_damaged_manifest_ = false;
   pending_manifests_.erase(pending_manifests_.begin(), complete.base());
+  std::erase_if(pending_manifests_,
+                [&](const auto& entry) { return !DescendsFrom(entry.second, installed_); });
+  conflicting_versions_.clear();
   std::erase_if(stored_parts_, [&](const Digest& digest) {
     std::error_code error;
     return !IsPartListed(digest) && remove(GetPartFile(digest), error);

@@ -30,19 +30,24 @@ struct Manifest {
   std::set<Digest> part_digests;
 };
 
+// Whether `later` is `earlier`, or was made from it. If neither of two manifests descends from the
+// other, they conflict: each may have changes that the other lacks.
+bool DescendsFrom(const Manifest& later, const Manifest& earlier);
+
 // Appends `pages`, which are valid UTF-8, to `parts` as encoded LibraryPart messages. Returns the
-// manifest's entry.
+// manifest's entry. Without `has_page_numbers`, its page count is an estimate from the text's size.
 proto::LibraryManifest::Document EncodeDocument(const std::string& name,
                                                 const std::vector<std::string>& pages,
-                                                std::vector<std::string>& parts);
+                                                std::vector<std::string>& parts,
+                                                bool has_page_numbers = true);
 
 // One copy of the library, in the operator's directory or on a coordinator:
 //
 //   manifest      the installed revision, with the cooperative's signature
 //   parts/DIGEST  the parts that it lists, and those of a later revision that is being received
 //
-// A manifest is installed once all of its parts are on the disk, and only over an earlier one.
-// The methods block, and one thread at a time may call them.
+// A manifest is installed once all of its parts are on the disk, and only over one of its
+// ancestors. The methods block, and one thread at a time may call them.
 class LibraryStore {
  public:
   // A manifest file without a valid signature counts as absent, so that another copy replaces it.
@@ -52,16 +57,23 @@ class LibraryStore {
   bool HasDamagedManifest() const { return has_damaged_manifest_; }
   // Whether a part of the installed revision is missing, or was found to be damaged.
   bool HasMissingParts() const { return !ListMissingParts(installed_, 1).empty(); }
+  // The later versions that MergeData has refused since the last installation.
+  const std::set<std::string>& GetConflictingVersions() const { return conflicting_versions_; }
+  // Fails if the cooperative has not signed `signed_bytes`.
+  Result<Manifest> ParseManifest(std::string signed_bytes) const;
   // Deletes a part that fails its digest, so that it is requested again.
   Result<std::string> ReadPart(const Digest& digest);
 
-  // Installs the next revision, with `documents`. `new_parts` are those that this copy lacks.
+  // Installs the next revision, with `documents`. `new_parts` are those that this copy lacks. It
+  // descends from the installed revision, and from each of `replaced_manifests`.
   Status SignRevision(EVP_PKEY& signing_key,
                       const std::vector<proto::LibraryManifest::Document>& documents,
-                      const std::vector<std::string>& new_parts, int64_t unix_seconds);
+                      const std::vector<std::string>& new_parts, int64_t unix_seconds,
+                      const std::vector<Manifest>& replaced_manifests = {});
 
   // Merges the manifest and the parts of `message`, ignoring those that are not needed. Fails if
-  // the cooperative has not signed the manifest. Returns whether any was new.
+  // the cooperative has not signed the manifest, and with kConflict if that is later than the
+  // installed one but does not descend from it. Returns whether any was new.
   Result<bool> MergeData(const proto::LibraryMessage& message);
   // Adds the data that `request` asks for to `reply`, as far as this copy has it.
   void AddRequestedData(const proto::LibraryMessage& request, proto::LibraryMessage& reply);
@@ -72,17 +84,18 @@ class LibraryStore {
   Result<proto::LibraryMessage> ExchangeMessage(const proto::LibraryMessage& message);
 
  private:
-  Result<Manifest> ParseManifest(std::string signed_bytes) const;
   std::filesystem::path GetPartFile(const Digest& digest) const;
   std::vector<Digest> ListMissingParts(const Manifest& manifest, size_t max_count) const;
   bool IsPartListed(const Digest& digest) const;
+  Status CheckDescent(const Manifest& manifest);
   Status InstallCompleteManifest();
 
   std::filesystem::path directory_;
   std::shared_ptr<EVP_PKEY> public_key_;
   Manifest installed_;
   bool has_damaged_manifest_ = false;
-  std::map<std::string, Manifest> pending_manifests_;  // Later than installed_, by version.
+  std::map<std::string, Manifest> pending_manifests_;  // Descendants of installed_, by version.
+  std::set<std::string> conflicting_versions_;
   std::set<Digest> stored_parts_;
 };
 

@@ -21,7 +21,7 @@ std::string CollapseWhitespace(std::string_view text) {
     } else if (static_cast<uint8_t>(byte) <= ' ' || byte == '\x7f') {
       if (separator.empty()) separator = " ";
     } else {
-      if (!collapsed.empty()) collapsed += separator;
+      if (!collapsed.empty() || separator.starts_with('\t')) collapsed += separator;
       collapsed += byte;
       separator.clear();
     }
@@ -41,7 +41,34 @@ size_t FindPassageEnd(std::string_view text) {
   return window.size();
 }
 
+// Returns the lines up to the first one with two values, which may follow a title, or else nothing.
+std::string_view FindTableHeader(std::string_view text) {
+  constexpr std::string_view kDelimiters = ",;\t\"\n";
+  for (size_t start = 0, end = 0; (end = text.find('\n', start)) < kMaxPassageBytes / 2;
+       start = end + 1) {
+    const size_t value_end =
+        text.find_first_of(kDelimiters, text.find_first_not_of(kDelimiters, start));
+    if (text.find_first_not_of(kDelimiters, value_end) < end) return text.substr(0, end + 1);
+  }
+  return {};
+}
+
 }  // namespace
+
+std::vector<std::string> SplitTable(std::string_view text) {
+  const std::string table = CollapseWhitespace(text);
+  const std::string_view header = FindTableHeader(table);
+  std::vector<std::string> texts = {std::string(header)};
+  std::string_view rest = table;
+  for (rest.remove_prefix(header.size()); !rest.empty();) {
+    const std::string_view row = rest.substr(0, std::min(rest.find('\n'), rest.size() - 1) + 1);
+    if (texts.back() != header && texts.back().size() + row.size() > kMaxPassageBytes)
+      texts.emplace_back(header);
+    texts.back() += row;
+    rest.remove_prefix(row.size());
+  }
+  return texts;
+}
 
 std::vector<std::string> SplitPage(std::string_view page_text) {
   const std::string text = CollapseWhitespace(page_text);
@@ -55,6 +82,7 @@ std::vector<std::string> SplitPage(std::string_view page_text) {
 }
 
 std::string FormatPassage(const Passage& passage) {
+  if (passage.page == 0) return fmt::format("[{}]\n{}\n\n", passage.document_name, passage.text);
   return fmt::format("[{}, page {}]\n{}\n\n", passage.document_name, passage.page, passage.text);
 }
 

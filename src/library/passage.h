@@ -14,13 +14,17 @@ inline constexpr size_t kMaxPassageBytes = 800;
 
 struct Passage {
   std::string document_name;
-  uint32_t page = 0;  // From 1.
+  uint32_t page = 0;  // From 1, or 0 in a document without page numbers.
   std::string text;   // Has no empty line.
 };
 
 // Returns the passages of a page with the valid UTF-8 `page_text`. Their words are those of the
 // page, in order, and each has at most kMaxPassageBytes.
 std::vector<std::string> SplitPage(std::string_view page_text);
+
+// Splits the valid UTF-8 `text` of a CSV file at the ends of lines, into texts for SplitPage that
+// fit one passage if their lines allow. Each starts with the lines up to the table's header.
+std::vector<std::string> SplitTable(std::string_view text);
 
 // Returns the document's name, the page and the text, followed by an empty line.
 std::string FormatPassage(const Passage& passage);

@@ -83,6 +83,21 @@ TEST_F(PassageIndexTest, ChangedPassageIsNeverReturned) {
   EXPECT_EQ(index_.SearchPassages("weeds", 3).GetStatus().GetCode(), StatusCode::kCorruption);
 }
 
+TEST(SplitTableTest, EachPassageHasTheHeaderAndWholeRows) {
+  for (const std::string header : {"\tN\tK\n", "Doses;;\n\"Crop\";N;K\n"}) {
+    std::string rows;
+    for (int index = 0; index < 200; ++index) rows += fmt::format("No. {};;{}\n", index, index);
+    std::string passage_rows;
+    for (const std::string& text : SplitTable(header + rows)) {
+      const std::vector<std::string> passages = SplitPage(text);
+      ASSERT_THAT(passages, ElementsAre(::testing::StartsWith(header + "No. ")));
+      passage_rows += passages[0].substr(header.size()) + "\n";
+    }
+    EXPECT_EQ(passage_rows, rows);
+  }
+  EXPECT_THAT(SplitTable("a\r\nb\r\n"), ElementsAre("a\nb"));
+}
+
 TEST(SplitPageTest, KeepsEveryCharacterInBoundedPassagesWithoutEmptyLines) {
   const std::array<std::string, 8> pieces = {"é", "dose", "2.5", ". ", "\n\n", "\t", " ", "\r\n"};
   const auto remove_whitespace = [](std::string text) {

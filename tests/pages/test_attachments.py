@@ -56,7 +56,7 @@ def test_each_format_gives_its_text(page, replica, tmp_path):
     table = b"(Maize) Tj 100 0 Td (2) Tj 100 0 Td (5) Tj -200 -14 Td (Rice) Tj 100 0 Td (3) Tj"
     pdf = make_pdf(["Roya del café\n2 L/ha", exponent, table])
     pdf_text = "[Page 1]\nRoya del café\n2 L/ha\n\n[Page 2]\nUse 10^3 spores\n\n"
-    pdf_text += "[Page 3]\nMaize 2 5\nRice 3"
+    pdf_text += "[Page 3]\nMaize | 2 | 5\nRice | 3 |"
     spreadsheet_text = "sep=;\n" + CSV_TEXT + "\n;\n;\n"
     files = [
         ("<b>.pdf", pdf, pdf_text),

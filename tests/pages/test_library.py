@@ -13,31 +13,22 @@ from cooperative_support import (
     run_cooperative_command,
     start_cooperative,
 )
-from document_files import SCANNED_PAGE, encrypt_pdf, make_docx, make_pdf
-from load_tool.api_client import ApiClient, HttpStatusError
+from document_files import (
+    SCANNED_PAGE,
+    encrypt_pdf,
+    make_docx,
+    make_pdf,
+    make_stamped_scan,
+    make_zip,
+)
+from library_support import list_pages, run_library_command
+from load_tool.api_client import ApiClient
 from load_tool.checker import compute_reference_answers
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command, start_station
 
 RUST_TEXT = "Coffee rust: spray <b>copper</b> at 2.5 kg/ha\nbefore the first rains."
 EXPONENT_PAGE = b"(Use 10) Tj /F1 8 Tf 3 Ts (3) Tj /F1 12 Tf 0 Ts ( spores) Tj"
-
-
-def run_library_command(directory, *arguments):
-    command = [get_binary_path(), "library", *arguments, "--cooperative", directory]
-    return subprocess.run(command, capture_output=True, text=True, check=False)
-
-
-def list_pages(replica, question):
-    """Returns None while the coordinator is unavailable."""
-    try:
-        passages = replica.fetch_json("/v1/library/search", "POST", {"query": question})["passages"]
-    except HttpStatusError as error:
-        assert error.status == 503
-        return None
-    except OSError:
-        return None
-    return [(passage["document"], passage["page"]) for passage in passages]
 
 
 def count_cached_tokens(client, content):
@@ -53,12 +44,21 @@ def cooperative(tmp_path):
 
 
 def test_unusable_files_are_named_and_change_nothing(cooperative, tmp_path):
-    pdf = make_pdf([RUST_TEXT])
+    pdf, docx = make_pdf([RUST_TEXT]), make_docx("<w:p><w:r><w:t>Rust</w:t></w:r></w:p>")
     files = {
         "scan.pdf": (make_pdf([SCANNED_PAGE]), "text recognition"),
         "locked.pdf": (encrypt_pdf(pdf, tmp_path, "secret"), "is encrypted"),
         "truncated.pdf": (pdf[:100], "is damaged"),
-        "plan.docx": (make_docx(""), "save it as a PDF"),
+        "stamped.pdf": (make_pdf([make_stamped_scan("Scanned by ScanApp")]), "text recognition"),
+        "download.pdf": (b"<html>Not found</html>", "is damaged"),
+        "empty.docx": (make_docx(""), "has no text"),
+        "truncated.docx": (docx[:-30], "is damaged"),
+        "flipped.docx": (docx[:90] + bytes([docx[90] ^ 1]) + docx[91:], "is damaged"),
+        "unclosed.docx": (make_docx("<w:p>"), "XML is invalid"),
+        "nested.docx": (make_docx("<w:p a='/>'><!-- </w:p> -->" * 100_000), "200 levels"),
+        "long.docx": (make_docx("a" * 50_000_000), "over 50000000 bytes"),
+        "locked.docx": (b"\xd0\xcf\x11\xe0\0", "is encrypted"),
+        "sheet.xlsx": (make_zip({"xl/workbook.xml": "<a/>"}), "save it as a PDF"),
         "ansi.txt": ("maíz".encode("cp1252"), "--encoding windows-1252"),
         "good.pdf": (pdf, None),
     }
@@ -66,9 +66,9 @@ def test_unusable_files_are_named_and_change_nothing(cooperative, tmp_path):
         (tmp_path / name).write_bytes(content)
     result = run_library_command(cooperative, "add", *(tmp_path / name for name in files))
     assert result.returncode == 1
-    assert "5 of 6 files cannot be read" in result.stderr
+    assert f"{len(files) - 1} of {len(files)} files cannot be read" in result.stderr
     for name, (_, message) in list(files.items())[:-1]:
-        assert message in result.stderr.split(f"{name}: ")[1].split("\n")[0]
+        assert message in result.stderr.split(f"/{name}: ")[1].split("\n")[0]
     assert run_library_command(cooperative, "list").stdout.endswith("Revision 0\n")
 
     run_library_command(cooperative, "add", tmp_path / "ansi.txt", "--encoding", "windows-1252")

@@ -6,7 +6,13 @@ import zipfile
 from load_tool.station import run_command
 
 SCANNED_PAGE = None
+IMAGE_OPERATORS = b"q 500 0 0 700 50 50 cm BI /W 2 /H 1 /CS /G /BPC 8 ID ab EI Q"
 WORD_NAMESPACE = 'xmlns:w="http://schemas.openxmlformats.org/wordprocessingml/2006/main"'
+
+
+def make_stamped_scan(stamp):
+    """Returns a page for make_pdf that has an image and the text `stamp`."""
+    return b"(%s) Tj ET %s BT" % (stamp.encode(), IMAGE_OPERATORS)
 
 
 def make_pdf(pages):
@@ -20,7 +26,7 @@ def make_pdf(pages):
     ]
     for page in pages:
         if page is SCANNED_PAGE:
-            stream = b"q 500 0 0 700 50 50 cm BI /W 2 /H 1 /CS /G /BPC 8 ID ab EI Q"
+            stream = IMAGE_OPERATORS
         else:
             if isinstance(page, str):
                 page = " ".join(f"({line}) Tj T*" for line in page.split("\n")).encode("cp1252")

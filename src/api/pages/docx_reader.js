@@ -1,14 +1,18 @@
 // Extracts the text of a DOCX file as Word shows it with all changes accepted. A table's row is one
-// line, with " | " between its cells.
+// line, with " | " between its cells. library/docx_reader.cc has the same rules.
 
 import {FILE_ERRORS, FileError} from "./file_error.js";
 import {ZipArchive} from "./zip_reader.js";
 
 // Deleted text, properties, and the second copy of a text box.
 const SKIPPED_ELEMENTS = new Set(["del", "moveFrom", "pPr", "rPr", "Fallback"]);
-const CHARACTER_ELEMENTS = {tab: "\t", br: "\n", cr: "\n", noBreakHyphen: "-"};
-// The characters of the font Symbol that occur in doses, by their code.
-const SYMBOLS = {F06D: "µ", F0B0: "°", F0B1: "±", F0B4: "×", F0A3: "≤", F0B3: "≥", F02D: "−", F0B7: "•"};
+const CHARACTER_ELEMENTS = {tab: "\t", ptab: "\t", br: "\n", cr: "\n", noBreakHyphen: "-"};
+// The characters of the font Symbol, and their codes.
+const SYMBOLS = "αβχδεφγηιϕκλµνοπθρστυϖωξψζΑΒΧΔΕΦΓΗΙϑΚΛΜΝΟΠΘΡΣΤΥςΩΞΨΖ−°±×≤≥• !#%&()+,./0123456789:;<=>?[]";
+const SYMBOL_CODES = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ-\xb0\xb1\xb4\xa3\xb3\xb7 !#%&()+,./0123456789:;<=>?[]";
+// In half points. A smaller shift only aligns text.
+const MIN_EXPONENT_POSITION = 4;
+const MAX_COLUMN_COUNT = 64;
 
 function findChild(element, ...localNames) {
   return localNames.reduce((parent, name) => [...(parent?.children ?? [])].find(({localName}) => localName === name), element);
@@ -22,31 +26,69 @@ function formatChildren(element) {
   return [...element.children].map(formatElement).join("");
 }
 
+function hasProperty(run, name) {
+  const property = findChild(run, "rPr", name);
+  return Boolean(property) && !["0", "false"].includes(getAttribute(property, "val"));
+}
+
+function convertSymbolCode(code) {
+  return SYMBOLS[SYMBOL_CODES.indexOf(String.fromCharCode(code & 0xff))] ?? "\ufffd";
+}
+
+// A character of the font Symbol is stored as its code, or as U+F000 plus its code.
+function formatText({textContent, parentElement}) {
+  if (getAttribute(findChild(parentElement, "rPr", "rFonts"), "ascii") !== "Symbol") return textContent;
+  return textContent.replace(/[ -~\uf000-\uf0ff]/g, (character) => convertSymbolCode(character.charCodeAt(0)));
+}
+
+// Until the paragraph is complete, characters that XML lacks enclose raised and struck text.
 function formatRun(run) {
-  const hidingProperty = findChild(run, "rPr", "vanish");
-  if (hidingProperty && !["0", "false"].includes(getAttribute(hidingProperty, "val"))) return "";
-  const text = formatChildren(run);
-  const isSuperscript = getAttribute(findChild(run, "rPr", "vertAlign"), "val") === "superscript";
-  return isSuperscript && /^[-−+]?\d/.test(text) ? `^${text}` : text;
+  let text = hasProperty(run, "vanish") ? "" : formatChildren(run);
+  if (!text) return "";
+  const getValue = (name) => getAttribute(findChild(run, "rPr", name), "val");
+  if (getValue("vertAlign") === "superscript" || parseInt(getValue("position")) >= MIN_EXPONENT_POSITION) text = `\x01${text}\x02`;
+  return hasProperty(run, "strike") || hasProperty(run, "dstrike") ? `\x03${text}\x04` : text;
+}
+
+// Word splits text into runs anywhere, so adjacent runs with one format are joined first.
+function formatParagraph(paragraph) {
+  const text = formatChildren(paragraph)
+    .replaceAll("\x04\x03", "")
+    .replaceAll("\x02\x01", "")
+    .replaceAll("\x03", "[struck out: ")
+    .replaceAll("\x04", "]")
+    .replace(/\x01(?=[-−+]?\d)/g, "^")
+    .replace(/\x02(?=\d)/g, " ")
+    .replace(/[\x01\x02]/g, "");
+  return `${findChild(paragraph, "pPr", "numPr") ? "- " : ""}${text}\n`;
+}
+
+function formatSeparators(countElement, minCount) {
+  return " | ".repeat(Math.min(Math.max(parseInt(getAttribute(countElement, "val")) || 0, minCount), MAX_COLUMN_COUNT));
+}
+
+function formatRow(row) {
+  if (findChild(row, "trPr", "del")) return "";
+  return `${(formatSeparators(findChild(row, "trPr", "gridBefore"), 0) + formatChildren(row)).slice(0, -" | ".length)}\n`;
 }
 
 // A merged cell keeps the later ones in their columns.
 function formatCell(cell) {
-  const columnCount = Math.min(Number(getAttribute(findChild(cell, "tcPr", "gridSpan"), "val")) || 1, 64);
-  return formatChildren(cell).trim().replace(/\s*\n\s*/g, " ") + " | ".repeat(columnCount);
+  return formatChildren(cell).trim().replace(/\s*\n\s*/g, " ") + formatSeparators(findChild(cell, "tcPr", "gridSpan"), 1);
 }
 
 const FORMATTERS = {
-  t: ({textContent}) => textContent,
+  t: formatText,
   r: formatRun,
-  p: (paragraph) => `${findChild(paragraph, "pPr", "numPr") ? "- " : ""}${formatChildren(paragraph)}\n`,
+  p: formatParagraph,
   tc: formatCell,
-  tr: (row) => (findChild(row, "trPr", "del") ? "" : `${formatChildren(row).slice(0, -" | ".length)}\n`),
-  sym: (symbol) => SYMBOLS[getAttribute(symbol, "char")?.toUpperCase()] ?? "\ufffd",
+  tr: formatRow,
+  sym: (symbol) => (getAttribute(symbol, "font") === "Symbol" ? convertSymbolCode(parseInt(getAttribute(symbol, "char"), 16)) : "\ufffd"),
   // The parts of an equation.
   num: (numerator) => `(${formatChildren(numerator)})/`,
   den: (denominator) => `(${formatChildren(denominator)})`,
   sup: (exponent) => `^(${formatChildren(exponent)})`,
+  rad: (root) => `√(${formatChildren(root)})`,
   footnoteReference: (reference) => `[footnote ${getAttribute(reference, "id")}]`,
   endnoteReference: (reference) => `[endnote ${getAttribute(reference, "id")}]`,
   footnote: formatNote,

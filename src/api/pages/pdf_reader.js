@@ -1,4 +1,4 @@
-// Extracts a PDF's text with PDF.js, which is loaded for the first PDF.
+// Extracts a PDF's text with PDF.js, which is loaded for the first PDF. library/pdf_reader.cc has the same rules.
 
 import {FILE_ERRORS, FileError, MAX_TEXT_LENGTH} from "./file_error.js";
 import {createElement} from "./page.js";
@@ -8,6 +8,9 @@ import {translate} from "./translator.js";
 const SCRIPT_TIMEOUT_MS = 15_000;
 // Less text than this beside an image is a scanner's stamp or a page number.
 const MIN_IMAGE_PAGE_LETTER_COUNT = 40;
+// These distances are in font sizes.
+const MIN_CELL_DISTANCE = 1.2;
+const MAX_ROW_DISTANCE = 3;
 const loadedPaths = new Set();
 
 // Resolves to whether the script has run.
@@ -41,9 +44,66 @@ function findSeparator(previous, {str, transform}) {
   return rise > 0.15 && /^[-−+]?\d/.test(str) && /\d$/.test(previous.str) ? "^" : "";
 }
 
-function joinItems(items) {
+// Returns the item's position along and across its own direction, which may be rotated.
+function measureItem({transform: [, , upX, upY, x, y], width}) {
+  const fontSize = Math.hypot(upX, upY);
+  const left = (x * upY - y * upX) / fontSize;
+  return {left, right: left + width, baseline: (x * upX + y * upY) / fontSize, fontSize};
+}
+
+// Returns the cells of each line. Only a table's row has more than one.
+function groupItems(items) {
+  const lines = [];
   const visibleItems = items.filter(({str}) => str);
-  return visibleItems.map((item, index) => (index > 0 ? findSeparator(visibleItems[index - 1], item) : "") + item.str).join("");
+  visibleItems.forEach((item, index) => {
+    const separator = index > 0 ? findSeparator(visibleItems[index - 1], item) : "\n";
+    if (separator === "\n") lines.push([]);
+    const cell = lines.at(-1).at(-1);
+    const box = measureItem(item);
+    if (!item.str.trim()) {
+      if (cell) cell.text += item.str;
+    } else if (!cell || box.left - cell.right > MIN_CELL_DISTANCE * box.fontSize) {
+      lines.at(-1).push({...box, text: item.str});
+    } else {
+      const hasGap = Math.abs(box.left - cell.right) > 0.5 * box.fontSize && !/\s$/.test(cell.text);
+      Object.assign(cell, {text: cell.text + (hasGap ? " " : separator) + item.str, right: box.right});
+    }
+  });
+  return lines;
+}
+
+function continuesTable(previous, line) {
+  if (!(previous?.length > 1 && line.length > 1)) return false;
+  const distance = (previous[0].baseline - line[0].baseline) / line[0].fontSize;
+  return distance > 0 && distance < MAX_ROW_DISTANCE;
+}
+
+// A PDF has no empty cells. They are restored if each cell of a row lies below exactly one column,
+// and a row that is still shorter is marked, because its values would change columns.
+function formatTable(rows) {
+  const columnCount = Math.max(...rows.map(({length}) => length));
+  const fullRows = rows.filter(({length}) => length === columnCount);
+  const columns = fullRows[0].map((_, index) => ({
+    left: Math.min(...fullRows.map((row) => row[index].left)),
+    right: Math.max(...fullRows.map((row) => row[index].right)),
+  }));
+  return rows.map((row) => {
+    const texts = columns.map(() => "");
+    for (const cell of row) {
+      const overlapping = columns.filter(({left, right}) => left < cell.right && cell.left < right);
+      if (overlapping.length === 1) texts[columns.indexOf(overlapping[0])] = cell.text.trim();
+    }
+    if (texts.filter(Boolean).length === row.length) return texts.join(" | ");
+    return row.map(({text}) => text.trim()).join(" | ") + (row.length < columnCount ? " [columns unclear]" : "");
+  });
+}
+
+function joinItems(items) {
+  const tables = [];
+  for (const line of groupItems(items)) {
+    continuesTable(tables.at(-1)?.at(-1), line) ? tables.at(-1).push(line) : tables.push([line]);
+  }
+  return tables.flatMap(formatTable).join("\n");
 }
 
 async function hasImage(library, page) {

@@ -67,7 +67,7 @@ function listPassageElements({passages, isDropped}) {
   if (passages.length === 0) return [translate`The library has no passage for this question.`];
   return [
     translate`The model was given these passages of the library:`,
-    ...passages.map(({document, page, text}) => createSourceElement(translate`${document}, page ${page}`, text)),
+    ...passages.map(({document, page, text}) => createSourceElement(page ? translate`${document}, page ${page}` : document, text)),
   ];
 }
 
