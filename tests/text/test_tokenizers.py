@@ -5,6 +5,7 @@ import json
 import pytest
 import sentencepiece
 from huggingface_hub import snapshot_download
+from huggingface_hub.errors import HfHubHTTPError, LocalEntryNotFoundError
 from tokenizer_support import (
     SPECIAL_TOKENS,
     build_tokenizer,
@@ -259,8 +260,26 @@ def test_end_tokens_combine_both_configurations_saved_with_a_byte_order_mark(tmp
     assert tokenize_requests(tmp_path, [{"prompt": "a"}])[0]["stop_token_ids"] == [0, 2, 4]
 
 
+def test_published_gpt2_files_match_hugging_face():
+    directory = snapshot_download("distilbert/distilgpt2", allow_patterns="*.json")
+    tokenizer = Tokenizer.from_file(f"{directory}/tokenizer.json")
+    texts = generate_texts(2000, ["<|endoftext|>"])
+    assert_same_tokens(directory, texts, lambda text: tokenizer.encode(text).ids)
+
+
+def download_json_files(name):
+    """Skips the test if the hub, which may be a mirror of some models, lacks the model `name`."""
+    try:
+        return snapshot_download(name, allow_patterns="*.json")
+    except (HfHubHTTPError, LocalEntryNotFoundError) as error:
+        response = getattr(error, "response", None) or getattr(error.__cause__, "response", None)
+        if response is None or response.status_code not in (403, 404):
+            raise
+        pytest.skip(f"the hub answers {response.status_code} for {name}")
+
+
 def test_published_smollm2_files_match_hugging_face():
-    directory = snapshot_download("HuggingFaceTB/SmolLM2-135M-Instruct", allow_patterns="*.json")
+    directory = download_json_files("HuggingFaceTB/SmolLM2-135M-Instruct")
     tokenizer = Tokenizer.from_file(f"{directory}/tokenizer.json")
     texts = generate_texts(2000, ["<|im_start|>", "<|im_end|>"])
     assert_same_tokens(directory, texts, lambda text: tokenizer.encode(text).ids)
