@@ -52,7 +52,15 @@ conditional writes, the crash records and the store's decision function. It also
 | `api` | 4,121 | 5,039 |
 | Together | 32,477 | 34,407 |
 
-A later search of these modules found no function without a caller, and only one function that is written twice, the six lines of `RemoveTree`.
+The same modules later grew to about 41,000 lines, nearly all in `api`, `coordinator/control`, `admin` and `cli`, which gained audits, batches, two more API formats, spares and the library.
+The goal of less code than 0.4.0 is missed, and no cleanup reaches it:
+
+| Search of all product code | Result |
+|---|---|
+| Runs of six equal or similar lines | 310 pairs, of which 18 are equal. The longest of those are in tests and the pages' heads |
+| Functions with similar tokens | Two copies each of the signature code and of `DecodePercentEscapes`, which are now merged. The six lines of `RemoveTree` still exist twice |
+| Functions without a caller, by names and by the objects' symbols | `CachedSequence::TruncateTokens`, which is removed |
+| Mentions of releases before 0.4.0 | They concern stored data and keys, which must keep opening, or refuse such a node |
 
 **Cost.** An update starts with the boards' next report, up to 10 s later, where the command's discovery took 6 s. A key change restarts nothing, and took 0.3 s in one run on eight emulated boards.
 

@@ -1,9 +1,9 @@
 #include "schema/schema_checker.h"
 
 #include <algorithm>
-#include <charconv>
 #include <deque>
 
+#include "base/percent_escapes.h"
 #include "schema/string_formats.h"
 
 namespace codedlm::schema {
@@ -96,19 +96,6 @@ const KeywordRule* FindKeywordRule(const std::string& keyword) {
   // clang-format on
   const auto entry = kRules.find(keyword);
   return entry == kRules.end() ? nullptr : &entry->second;
-}
-
-std::string DecodePercentEscapes(std::string_view text) {
-  std::string bytes;
-  while (!text.empty()) {
-    uint8_t byte = 0;
-    const bool is_escape =
-        text.size() >= 3 && text[0] == '%' &&
-        std::from_chars(text.begin() + 1, text.begin() + 3, byte, 16).ptr == text.begin() + 3;
-    bytes += is_escape ? static_cast<char>(byte) : text[0];
-    text.remove_prefix(is_escape ? 3 : 1);
-  }
-  return bytes;
 }
 
 const Schema* FindPointerTarget(const Schema& resource, const std::string& pointer) {

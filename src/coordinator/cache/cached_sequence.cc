@@ -42,15 +42,6 @@ void CachedSequence::AppendToken(TokenId token) {
   cache_.GetNamer().ExtendNames(scope_key_, *tokens_, names_);
 }
 
-void CachedSequence::TruncateTokens(uint32_t token_count) {
-  CODEDLM_CHECK(token_count > 0 && token_count <= tokens_->size());
-  token_copies_->ApplyChange(*tokens_, [&](auto& tokens) { tokens.resize(token_count); });
-  if (token_count < blocks_.size() * model::kBlockPositions)
-    TruncateBlocks(token_count / model::kBlockPositions);
-  computed_count_ = std::min(computed_count_, token_count);
-  names_.resize(tokens_->size() / model::kBlockPositions);
-}
-
 std::span<const Digest> CachedSequence::GetReusableNames() const {
   const size_t reusable_count = (tokens_->size() - 1) / model::kBlockPositions;
   return std::span(names_).first(reusable_count).subspan(std::min(reusable_count, blocks_.size()));

@@ -42,9 +42,6 @@ class CachedSequence {
   ~CachedSequence() { TruncateBlocks(0); }
 
   void AppendToken(TokenId token);
-  // Keeps the first `token_count` tokens, at least one. If that cuts a sealed block, all positions
-  // of that block are pending again.
-  void TruncateTokens(uint32_t token_count);
   const std::vector<TokenId>& GetTokens() const { return *tokens_; }
   // The reader outlives this object.
   TokenReader GetTokenReader() const {
