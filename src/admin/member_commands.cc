@@ -218,11 +218,19 @@ Status RemoveMemberStation(station::CooperativeRegistry& cooperative,
     return MakeError(StatusCode::kUnavailable,
                      "the removal is saved, but {} itself has not confirmed it", name);
   }
-  fmt::print("Station {} is removed, and refuses all member keys.\n", name);
+  fmt::print(
+      "Station {0} is removed, and refuses all member keys.\nOnce its coordinators' cards and "
+      "their backups are erased, run: codedlm cooperative sync --erased {0}\n",
+      name);
   return CheckDelivery(report);
 }
 
-Status SynchronizeCooperative(station::CooperativeRegistry& cooperative) {
+Status SynchronizeCooperative(station::CooperativeRegistry& cooperative,
+                              const std::vector<std::string>& erased_names) {
+  // A directory from a backup may lack the removal.
+  if (!erased_names.empty()) CODEDLM_RETURN_IF_ERROR(SynchronizeStations(cooperative).GetStatus());
+  for (const std::string& name : erased_names)
+    CODEDLM_RETURN_IF_ERROR(MarkStationErased(cooperative, name));
   CODEDLM_ASSIGN_OR_RETURN(const SyncReport report, SynchronizeAndReport(cooperative));
   if (report.errors.empty() && report.unlisted_errors.empty() && report.removal_errors.empty())
     return {};

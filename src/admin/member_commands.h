@@ -33,7 +33,9 @@ Status RevokeMemberKeys(station::CooperativeRegistry& cooperative,
 Status RemoveMemberStation(station::CooperativeRegistry& cooperative,
                            const cooperative::RegistryRecord& station);
 
-// Fails unless every station has confirmed.
-Status SynchronizeCooperative(station::CooperativeRegistry& cooperative);
+// Fails unless every station has confirmed, except the removed ones that are marked as erased.
+// Adds that mark to the directories with `erased_names`.
+Status SynchronizeCooperative(station::CooperativeRegistry& cooperative,
+                              const std::vector<std::string>& erased_names);
 
 }  // namespace codedlm::admin

@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kRecordsPerCall = 256;
 
 constexpr std::string_view kRemovalMarkerFileName = "removal-confirmed";
+constexpr std::string_view kErasureMarkerFileName = "erased";
 
 Result<Json> PostRegistryUpdate(client::StationClient& client,
                                 const cooperative::RegistryUpdate& update) {
@@ -41,11 +42,11 @@ Status DeliverRemoval(const station::StationDirectory& station,
   return WriteFileAtomically(station.GetPath() / kRemovalMarkerFileName, {ViewBytes(marker_text)});
 }
 
-// The marker file has the name of each of `former_records` that the station has confirmed. Up to
-// version 0.4.0, it can instead have the signed record of kStationRecordPrefix.
-bool HasConfirmedRemovals(const station::StationDirectory& station,
-                          const std::vector<cooperative::RegistryRecord>& former_records) {
-  const Result<Bytes> marker = ReadFile(station.GetPath() / kRemovalMarkerFileName);
+// A marker file has the name of each of `former_records` that it covers. Up to version 0.4.0, it
+// can instead have the signed record of kStationRecordPrefix.
+bool CoversRemovals(const std::filesystem::path& marker_file,
+                    const std::vector<cooperative::RegistryRecord>& former_records) {
+  const Result<Bytes> marker = ReadFile(marker_file);
   return marker.IsOk() && std::ranges::all_of(former_records, [&](const auto& record) {
            const std::string subject = record.GetSubject();
            // The protobuf tag of the serial follows the name.
@@ -150,40 +151,52 @@ void ReportUnlistedStations(station::CooperativeRegistry& cooperative, SyncRepor
   }
 }
 
-// Adds the removed stations that have not confirmed their removal, by the name of the directory.
+// Returns the removals of `station`, or none if it is enrolled again under another name.
+std::vector<cooperative::RegistryRecord> ListRemovals(const station::StationDirectory& station,
+                                                      const cooperative::Registry& registry) {
+  const auto active_records = station::ListMatchingRecords(
+      station, registry, cooperative::kStationRecordPrefix, /*is_revoked=*/false);
+  if (!active_records.empty() && !station::WasStationRemoved(station, registry)) return {};
+  return station::ListMatchingRecords(station, registry, cooperative::kFormerStationRecordPrefix,
+                                      /*is_revoked=*/true);
+}
+
+// Returns the text of the station's entry in `removal_errors`, or an empty string.
+std::string CheckRemoval(const station::StationDirectory& station,
+                         const cooperative::Registry& registry, bool resends_removal) {
+  const auto removals = ListRemovals(station, registry);
+  const std::filesystem::path erasure_file = station.GetPath() / kErasureMarkerFileName;
+  const bool is_erased = CoversRemovals(erasure_file, removals);
+  const bool is_confirmed = CoversRemovals(station.GetPath() / kRemovalMarkerFileName, removals);
+  if (removals.empty() || ((is_confirmed || is_erased) && !resends_removal)) return {};
+  const Status status = DeliverRemoval(station, registry);
+  const bool has_answered = status.IsOk() || status.GetCode() == StatusCode::kConflict;
+  if (is_erased && !has_answered) return {};
+  std::error_code error;
+  if (is_erased) std::filesystem::remove(erasure_file, error);
+  if (status.IsOk()) return is_erased ? "was marked as erased, but it runs" : "";
+  return (is_confirmed ? "did not confirm its removal again, and accepts member keys if it was "
+                         "restored from a backup: "
+                       : "still accepts member keys, revoked ones too: ") +
+         status.GetMessage();
+}
+
 void DeliverRemovals(station::CooperativeRegistry& cooperative, bool resends_removals,
                      SyncReport& report) {
   const cooperative::Registry& registry = cooperative.GetRegistry();
-  std::map<std::string, std::pair<bool, std::future<Status>>> removals;
   auto stations = cooperative.GetDirectory().ListStations();
   // ListStations omits a directory without station.toml, whose removal must be reported too.
   for (const auto& record : registry.ListRecords(cooperative::kStationRecordPrefix)) {
     stations.emplace(record.GetSubject(),
                      cooperative.GetDirectory().GetStation(record.GetSubject()));
   }
+  std::map<std::string, std::future<std::string>> calls;
   for (const auto& [name, station] : stations) {
-    const auto former_records = station::ListMatchingRecords(
-        station, registry, cooperative::kFormerStationRecordPrefix, /*is_revoked=*/true);
-    if (former_records.empty()) continue;
-    // A removed station may have been enrolled again under another name.
-    const auto active_records = station::ListMatchingRecords(
-        station, registry, cooperative::kStationRecordPrefix, /*is_revoked=*/false);
-    if (!active_records.empty() && !station::WasStationRemoved(station, registry)) continue;
-    const bool is_confirmed = HasConfirmedRemovals(station, former_records);
-    if (is_confirmed && !resends_removals) continue;
-    removals[name] = {is_confirmed,
-                      std::async(std::launch::async, DeliverRemoval, station, std::cref(registry))};
+    calls[name] = std::async(std::launch::async, CheckRemoval, station, std::cref(registry),
+                             resends_removals);
   }
-  for (auto& [name, removal] : removals) {
-    auto& [is_confirmed, call] = removal;
-    const Status status = call.get();
-    if (status.IsOk()) continue;
-    // A station that has confirmed its removal is usually switched off afterwards.
-    if (is_confirmed) {
-      report.unreachable_removed_stations.push_back(name);
-    } else {
-      report.removal_errors[name] = status.GetMessage();
-    }
+  for (auto& [name, call] : calls) {
+    if (std::string text = call.get(); !text.empty()) report.removal_errors[name] = std::move(text);
   }
 }
 
@@ -206,6 +219,18 @@ Result<SyncReport> SynchronizeStations(station::CooperativeRegistry& cooperative
   return report;
 }
 
+Status MarkStationErased(station::CooperativeRegistry& cooperative, const std::string& name) {
+  const station::StationDirectory station = cooperative.GetDirectory().GetStation(name);
+  std::string marker_text;
+  for (const auto& record : ListRemovals(station, cooperative.GetRegistry()))
+    marker_text += record.name + '\n';
+  if (marker_text.empty()) {
+    return MakeError(StatusCode::kNotFound, "--erased {}: {} is not a removed station's directory",
+                     name, station.GetPath().string());
+  }
+  return WriteFileAtomically(station.GetPath() / kErasureMarkerFileName, {ViewBytes(marker_text)});
+}
+
 std::string FormatSyncReport(const SyncReport& report) {
   std::string text =
       fmt::format("{} of {} stations have the current registry.\n", report.confirmed_count,
@@ -221,17 +246,10 @@ std::string FormatSyncReport(const SyncReport& report) {
   }
   for (const auto& [name, error] : report.removal_errors) {
     text += fmt::format(
-        "The removed station {0} still accepts member keys, revoked ones too: {1}\n"
+        "The removed station {0} {1}\n"
         "No other station will tell it. Run `codedlm cooperative sync` when it is reachable, or "
-        "move "
-        "stations/{0} out of the cooperative's directory if it is gone for good.\n",
+        "add `--erased {0}` once its coordinators' cards and their backups are erased.\n",
         name, error);
-  }
-  for (const std::string& name : report.unreachable_removed_stations) {
-    text += fmt::format(
-        "The removed station {} did not confirm its removal again. If it was restored from a "
-        "backup, run `codedlm cooperative sync` on its network, or switch it off.\n",
-        name);
   }
   return client::ReplaceControlCharacters(text);
 }

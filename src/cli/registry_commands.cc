@@ -6,7 +6,14 @@ namespace codedlm::cli {
 namespace {
 
 CommandRegistration::Action DefineCooperativeSync(CLI::App& command) {
-  return DefineRegistryAction(command, admin::SynchronizeCooperative);
+  const auto erased_names = std::make_shared<std::vector<std::string>>();
+  command
+      .add_option("--erased", *erased_names,
+                  "A removed station that will not run again, and so need not confirm from now on")
+      ->type_name("STATION");
+  return DefineRegistryAction(command, [=](station::CooperativeRegistry& cooperative) {
+    return admin::SynchronizeCooperative(cooperative, *erased_names);
+  });
 }
 
 Status RemoveStation(station::CooperativeRegistry& cooperative, const std::string& name,

@@ -203,6 +203,42 @@ std::string_view FindNameAmbiguity(const CsvRow& row, const ListedMember& member
   return {};
 }
 
+// A list with headings starts with one, so each rule needs a match of the first row. In a long
+// list, it would otherwise match some person's row.
+bool MayStartWithHeading(const MemberTable& table, std::span<const ListedMember> members) {
+  const auto is_upper_case = [](const ListedMember& member) {
+    return std::ranges::none_of(member.name,
+                                [](char byte) { return byte >= 'a' && byte <= 'z'; }) &&
+           std::ranges::any_of(member.name, [](char byte) { return byte >= 'A' && byte <= 'Z'; });
+  };
+  const auto has_one_name_cell = [&](const CsvRow& row) {
+    return std::ranges::count_if(table.name_columns.indices,
+                                 [&](size_t column) { return !GetCell(row, column).empty(); }) == 1;
+  };
+  // The first row and a later one have the form, and each such row is above one that lacks it.
+  const auto marks_headings = [](const auto& rows, const auto& has_form) {
+    const auto have_form = [&](const auto& row, const auto& next) {
+      return has_form(row) && has_form(next);
+    };
+    return has_form(rows.front()) && !has_form(rows.back()) &&
+           std::ranges::count_if(rows, has_form) > 1 &&
+           std::ranges::adjacent_find(rows, have_form) == rows.end();
+  };
+  return (members.size() > 1 && HasPlacePrefix(members[0].name)) ||
+         marks_headings(members, is_upper_case) || marks_headings(table.rows, has_one_name_cell);
+}
+
+// Sorting a sheet can move its header between the members.
+std::string FindTitleAmbiguity(const MemberTable& table) {
+  if (table.title_rows.empty() || table.header.follows_empty_row) return {};
+  const CsvRow& title = table.title_rows.back();
+  if (std::ranges::equal(title.cells, table.rows[0].cells, {}, GetCellType, GetCellType) &&
+      ParseMemberName(title.cells.back()).IsOk()) {
+    return FormatLineAmbiguity(title.line_number, "may be a member above the header");
+  }
+  return {};
+}
+
 // Returns why the rows below the header may not be exactly `members`, or an empty string.
 std::string FindLineAmbiguity(const MemberTable& table, std::span<const ListedMember> members,
                               const std::vector<std::string>& requested) {
@@ -224,17 +260,12 @@ std::string FindLineAmbiguity(const MemberTable& table, std::span<const ListedMe
     }
     if (!reason.empty()) return FormatLineAmbiguity(row.line_number, reason);
   }
+  if (!has_attributes[0] && MayStartWithHeading(table, members))
+    return FormatLineAmbiguity(table.rows[0].line_number, "may be the first of several headings");
   for (size_t column = 0; column < table.header.cells.size(); ++column) {
     if (std::string text = FindCellAmbiguity(table, column); !text.empty()) return text;
   }
-  // Sorting a sheet can move its header between the members.
-  if (table.title_rows.empty() || table.header.follows_empty_row) return {};
-  const CsvRow& title = table.title_rows.back();
-  if (std::ranges::equal(title.cells, table.rows[0].cells, {}, GetCellType, GetCellType) &&
-      ParseMemberName(title.cells.back()).IsOk()) {
-    return FormatLineAmbiguity(title.line_number, "may be a member above the header");
-  }
-  return {};
+  return FindTitleAmbiguity(table);
 }
 
 bool SelectsLines(std::span<const LineRange> ranges, size_t first, size_t last) {

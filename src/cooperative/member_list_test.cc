@@ -146,6 +146,34 @@ TEST(MemberListTest, MembersMayShareANameWithTheFirst) {
   EXPECT_EQ(ReadCertainNames("Name\nAna Ruiz\nLi Na\nEva Ruiz\nBo Berg\n").size(), 4);
 }
 
+TEST(MemberListTest, AListWithHeadingsIsRecognizedByItsFirstRow) {
+  for (const char* text : {
+           "Name\nSanta Rosa\nAna Ruiz\nRicardo Palma\nEva Huber\n",
+           "Nome;Notas\nSÃO JOÃO;\nANA RUIZ;nova\nBOA VISTA;\nEVA HUBER;\n",
+           "Name\nRICARDO PALMA\nAna Ruiz\nTRES CRUCES\nEva Huber\n",
+           "Nombre;Apellido\nRicardo Palma;\nAna;Ruiz\nTres Cruces;\nEva;Huber\n",
+       }) {
+    EXPECT_THAT(GetAmbiguities(text), HasSubstr("line 2 may be the first of several")) << text;
+    EXPECT_EQ(ReadCertainNames(text, {.line_ranges = {"3", "5"}}).size(), 2) << text;
+  }
+  for (const char* text : {
+           "Name\nAna Ruiz\nSanta Rosa\nEVA HUBER\n",
+           "Name\nANA RUIZ\nLI NA\nEva Huber\n",
+           "Name\nANA RUIZ\nLi Na\nEva Huber\n",
+           "Name\nANA RUIZ\nLi Na\nEVA HUBER\n",
+           "Name\nSandra Ruiz\nLi Na\nEva Huber\n",
+           "Name\n王 芳\nLi Na\nEva Huber\n",
+           "Name;Village\nSanta Rosa;north\nLi Na;north\nEva Huber;south\n",
+       }) {
+    EXPECT_EQ(ReadCertainNames(text).size(), 3) << text;
+  }
+}
+
+// Ricardo Palma is a district and a person, so these bytes are also a list of three members.
+TEST(MemberListTest, LimitFirstHeadingWithTheFormOfAPersonsNameIsAMember) {
+  EXPECT_EQ(ReadCertainNames("Name\nRicardo Palma\nAna Ruiz\nEva Huber\n").size(), 3);
+}
+
 TEST(MemberListTest, LinesOfASecondTableNeedTheSameColumns) {
   const std::string text = "Name,Station\nAna,north\n\nStation,Name\nsouth,Li\n";
   EXPECT_THAT(GetAmbiguities(text, {.line_ranges = {"2", "5"}}),

@@ -169,15 +169,22 @@ def test_confirmed_removal_is_resent_after_a_loss_of_the_store(cooperative, tiny
         check_member_key_is_refused(north.replicas[0], key)
 
 
-@pytest.mark.xfail(
-    reason="removal-confirmed suppresses the error", raises=pytest.fail.Exception, strict=True
-)
 def test_sync_reports_an_unreachable_station_that_has_lost_its_removal(cooperative, tiny_model):
     with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR) as north:
-        remove_station_and_erase_store(cooperative, north)
+        key = remove_station_and_erase_store(cooperative, north)
         north.kill_nodes(north.coordinators)
-        with pytest.raises(LoadToolError, match="north"):
+        for command in (("sync",), ("remove", "north", "--yes")):
+            with pytest.raises(LoadToolError, match="north did not confirm its removal again"):
+                run_cooperative_command(cooperative, "cooperative", *command)
+
+        # A station that is wrongly marked as erased still gets its removal, and loses the mark.
+        run_cooperative_command(cooperative, "cooperative", "sync", "--erased", "north")
+        start_coordinator(north)
+        assert wait_until(lambda: fetch_final_status(north, key), "the store is read") == 200
+        with pytest.raises(LoadToolError, match="north was marked as erased, but it runs"):
             run_cooperative_command(cooperative, "cooperative", "sync")
+        check_member_key_is_refused(north.replicas[0], key)
+        run_cooperative_command(cooperative, "cooperative", "sync")
 
 
 def test_revocation_skips_a_coordinator_with_another_administrator_key(cooperative, tiny_model):

@@ -15,6 +15,8 @@ from test_member_keys import (
 from interruptions import check_each_step
 from load_tool.station import get_binary_path, run_command, start_station
 
+LOOPBACK_LAYOUT = ("--coordinator=127.0.0.1", "--allow-unsafe-layout")
+
 
 @pytest.fixture
 def cooperative(tmp_path):
@@ -152,3 +154,34 @@ def test_interrupted_initialization_can_be_repeated(tmp_path):
         return result
 
     check_each_step(check_step)
+
+
+def test_interrupted_erasure_mark_and_export_can_be_repeated(cooperative, tmp_path):
+    option = ("--cooperative", cooperative)
+    expected_keys = {"Ana": run_key_command(cooperative, "create", "Ana")}
+    directory = cooperative / "stations/south"
+    run_command(get_binary_path(), "init", "--directory", directory, *LOOPBACK_LAYOUT)
+    (directory / "station.toml").unlink()  # No command can then connect to the station.
+    removal = (get_binary_path(), "cooperative", "remove", "south", "--yes", *option)
+    assert subprocess.run(removal, capture_output=True).returncode == 1
+
+    def check_mark(run, _index):
+        (directory / "erased").unlink(missing_ok=True)
+        command = ("cooperative", "sync", "--erased", "south", *option)
+        result = run(*command)
+        if result.returncode != 0:
+            run_command(get_binary_path(), *command)
+        run_command(get_binary_path(), "cooperative", "sync", *option)
+        return result
+
+    def check_export(run, index):
+        output_file = tmp_path / f"keys-{index}.csv"
+        result = run("key", "export", "--output", output_file, *option)
+        if not output_file.exists() or output_file.stat().st_size == 0:
+            assert result.returncode != 0
+            run_key_command(cooperative, "export", "--output", output_file)
+        assert parse_keys(output_file.read_text(encoding="utf-8-sig")) == expected_keys
+        return result
+
+    check_each_step(check_mark, ["/^rename", "fsync"])
+    check_each_step(check_export, ["/^rename", "fsync"])

@@ -220,7 +220,6 @@ def test_heading_of_two_words_in_a_single_column_gets_no_key(cooperative):
     assert "Valley" not in run_key_command(cooperative, "list")
 
 
-@pytest.mark.xfail(reason="the row has the form of a name", raises=AssertionError, strict=True)
 def test_heading_that_is_a_proper_name_gets_no_key(cooperative):
     with suppress(LoadToolError):
         import_names(cooperative, ["Santa Rosa", "Ana Ruiz", "San Pedro", "Eva Huber"])
@@ -331,9 +330,10 @@ def test_removed_station_refuses_members_once_a_command_reaches_it(cooperative, 
                 fetch_models(station, key)
             assert is_key_accepted(station, station.replicas[0].api_key)
             station.kill_nodes([coordinator])
-        # The station has confirmed, so it is no longer needed.
-        final_sync = subprocess.run(sync, capture_output=True, text=True, check=True)
-        assert "north did not confirm its removal again" in final_sync.stderr
+        with pytest.raises(LoadToolError, match="north did not confirm its removal again"):
+            run_command(*sync)
+        run_command(*sync, "--erased", "north")
+        run_command(*sync)
 
 
 def test_renamed_station_gets_its_second_removal(cooperative, tiny_model):

@@ -151,7 +151,8 @@ def test_first_confirmation_does_not_cover_a_second_removal(
         assert "still accepts" not in final_sync.stderr
         # Otherwise the successor, which has no directory, is pending.
         if has_signed_removal:
-            assert sync.returncode == final_sync.returncode == 0
+            assert (sync.returncode, final_sync.returncode) == (0, 1)
+            assert run_cooperative_command(laptop, "sync", "--erased", "south-old").returncode == 0
 
 
 @pytest.mark.parametrize("is_successor_at_peer", [False, True])
@@ -189,6 +190,19 @@ def test_removed_station_without_a_saved_removal_is_reported(office):
     sync = run_cooperative_command(office, "sync")
     assert sync.returncode == 1
     assert "removed station south-old still accepts" in sync.stderr
+
+
+def test_erasure_mark_needs_a_removal_and_does_not_cover_a_later_one(office):
+    init_south(office)
+    for name in ("south", "absent"):
+        sync = run_cooperative_command(office, "sync", "--erased", name)
+        assert (sync.returncode, "not a removed station's directory" in sync.stderr) == (1, True)
+    run_cooperative_command(office, "remove", "south", "--yes")
+    assert run_cooperative_command(office, "sync", "--erased", "south").returncode == 0
+    directory = (office / "stations/south").rename(office / "stations/east")
+    assert run_cooperative_command(office, "sync").returncode == 0
+    run_command(get_binary_path(), "enroll", "--directory", directory)
+    assert "east still accepts" in run_cooperative_command(office, "remove", "east", "--yes").stderr
 
 
 def test_removal_is_unconfirmed_for_a_directory_without_station_toml(office):
