@@ -118,6 +118,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [enrollment](enrollment.md): one image and one approval
 - [attrition](attrition.md): spares, probation and re-encoding without a technician
 - [station-spec](station-spec.md): one versioned configuration in the store, which boards pull
+- [interrupted-commands](interrupted-commands.md): each administrative command, killed at each step
 - [conditional-commands](conditional-commands.md): administrative writes that name a revision
 - [member-revocations](member-revocations.md): revocations without clocks that replicate first, and ordinary member lists
 - [member-keys](member-keys.md): one key for all stations

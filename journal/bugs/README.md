@@ -327,6 +327,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [removed-coordinator-keeps-old-key](removed-coordinator-keeps-old-key.md): A coordinator that `station update` had removed kept serving the store to a replaced key
 - [removed-coordinator-stops-store](removed-coordinator-stops-store.md): Deleting the third coordinator from `station.toml` left the store dependent on a board that the station no longer listed
 - [rename-skips-stopped-coordinator](rename-skips-stopped-coordinator.md): A rename succeeded although a stopped coordinator kept the removed name
+- [repeated-address-change-polls-new-hosts](repeated-address-change-polls-new-hosts.md): A repeated change of addresses waited at the new addresses, and was rolled back
 - [renamed-station-refuses-repeated-update](renamed-station-refuses-repeated-update.md): An interrupted update of a renamed station could not be repeated
 - [repeated-update-loses-all-at-once](repeated-update-loses-all-at-once.md): A repeated update lost `--all-at-once` after an incomplete rollback
 - [repeated-update-skips-rollback](repeated-update-skips-rollback.md): A repeated `station update --all-at-once` exited 0 while every device kept exiting

@@ -60,7 +60,7 @@ class RollingUpgrade {
       };
       CODEDLM_RETURN_IF_ERROR(WaitForCompletion(options_.timeout, resume_station));
     } else if (IsStationDrained()) {
-      PrintProgress("the station was drained before the upgrade; run 'codedlm resume'");
+      PrintProgress("an earlier command has drained the station; run 'codedlm resume'");
     }
     const StatusNodes remaining_nodes = ListOutdatedNodes();
     if (remaining_nodes.empty()) return WaitForClusterVersion();

@@ -243,8 +243,12 @@ class StationUpdate {
 
   // As the `poll` of WaitForCompletion.
   Result<std::string> PollRollout() {
-    auto call = std::async(std::launch::async, FetchSpecReplies, directory_,
-                           std::vector{previous_spec_, spec_});
+    std::vector specs{previous_spec_, spec_};
+    // After an interrupted run, only the rollout has the addresses at which the coordinators
+    // listen.
+    if (auto running = station::ParseSpecText(record_.rollout.previous_toml); running.IsOk())
+      specs.push_back(*std::move(running));
+    auto call = std::async(std::launch::async, FetchSpecReplies, directory_, specs);
     while (has_installer_ && call.wait_for(Duration()) != std::future_status::ready) {
       installer_.ServeBoards(std::chrono::milliseconds(500));
     }

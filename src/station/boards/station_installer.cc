@@ -26,10 +26,17 @@ Status StationInstaller::StartServer(std::vector<std::string> board_addresses) {
                      "correct the address in {}, or give --board-addresses",
                      address.host, station_.GetSpecFile().string());
   }
-  if (!std::filesystem::exists(station_.GetTemplateDirectory() / kHttpsChainFileName)) {
+  const std::filesystem::path directory = station_.GetTemplateDirectory();
+  if (!std::filesystem::exists(directory / kHttpsChainFileName)) {
     CODEDLM_RETURN_IF_ERROR(EnrollNodes(station_, std::nullopt).GetStatus());
   }
-  EnrollmentServerOptions options{.coordinator_directory = station_.GetTemplateDirectory(),
+  // An interrupted change of addresses can leave a new key without its certificates.
+  if (!ReadCertifiedKey(directory / kHttpsChainFileName, directory / kKeyFileName).IsOk()) {
+    CODEDLM_ASSIGN_OR_RETURN(const SpecRecord record, station_.ReadRecord());
+    CODEDLM_RETURN_IF_ERROR(
+        station_.EnrollNode(record, {net::NodeRole::kCoordinator, 0}).GetStatus());
+  }
+  EnrollmentServerOptions options{.coordinator_directory = directory,
                                   .station_host = spec.coordinators[0].host,
                                   .board_addresses = std::move(board_addresses),
                                   .max_report_bytes = kMaxSpecRecordBytes};
