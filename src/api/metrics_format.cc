@@ -51,18 +51,28 @@ class MetricSet {
   std::map<std::string, std::string> families_;  // The lines of each metric name.
 };
 
-void AddRoundMetrics(MetricSet& metrics, const coordinator::RoundTotals& totals) {
+void AddRoundMetrics(MetricSet& metrics, const std::string& pass,
+                     const coordinator::RoundTotals::Class& totals) {
+  using Seconds = std::chrono::duration<double>;
   for (size_t kind = 0; kind < totals.breakdowns.size(); ++kind) {
     const auto& [round_count, phase_times] = totals.breakdowns[kind];
     const std::string matrix(coordinator::kRoundMatrixNames[kind]);
-    metrics.AddCounter("round_count", "Weight rounds, by matrix.", round_count,
-                       {{"matrix", matrix}});
+    metrics.AddCounter("round_count", "Weight rounds, by pass and matrix.", round_count,
+                       {{"pass", pass}, {"matrix", matrix}});
     for (size_t phase = 0; phase < phase_times.size(); ++phase) {
-      metrics.AddCounter(
-          "round_seconds", "Time that the lanes spent in each phase of those rounds.",
-          std::chrono::duration<double>(phase_times[phase]).count(),
-          {{"matrix", matrix}, {"phase", std::string(coordinator::kRoundPhaseNames[phase])}});
+      metrics.AddCounter("round_seconds",
+                         "Time that the lanes spent in each phase of those rounds.",
+                         Seconds(phase_times[phase]).count(),
+                         {{"pass", pass},
+                          {"matrix", matrix},
+                          {"phase", std::string(coordinator::kRoundPhaseNames[phase])}});
     }
+  }
+  for (size_t cause = 0; cause < totals.tail_times.size(); ++cause) {
+    metrics.AddCounter(
+        "round_tail_seconds", "The phase `tail` of those rounds, by its cause.",
+        Seconds(totals.tail_times[cause]).count(),
+        {{"pass", pass}, {"cause", std::string(coordinator::kTailCauseNames[cause])}});
   }
 }
 
@@ -211,7 +221,8 @@ std::string FormatMetrics(const coordinator::StationStatus& status,
   metrics.AddGauge("ready", "1 while /healthz returns 200.", is_ready);
   metrics.AddGauge("leader", "1 on the store's leader.", coordinator.is_leader);
   AddGeneratorMetrics(metrics, coordinator.generator);
-  AddRoundMetrics(metrics, coordinator.generator.round_totals);
+  AddRoundMetrics(metrics, "answers", coordinator.generator.round_totals.interactive);
+  AddRoundMetrics(metrics, "prompts", coordinator.generator.round_totals.bulk);
   AddRequestMetrics(metrics, status);
   AddHealthMetrics(metrics, health);
   for (size_t id = 0; id < status.coordinators.size(); ++id) {

@@ -11,8 +11,8 @@ import pytest
 
 from benchmark_tool.decode_window import count_tokens_until, find_common_window
 from benchmark_tool.gap_report import format_gap_report
-from benchmark_tool.limits import format_round_times
 from benchmark_tool.model_shape import make_memory_options, read_model_shape
+from benchmark_tool.round_times import format_round_times
 from benchmark_tool.timed_stalls import StallSchedule, stall_devices
 from load_tool.history import ClientHistory, Event, RunHistory
 from load_tool.processes import find_process, wait_until
@@ -61,15 +61,19 @@ def test_the_window_covers_only_the_time_in_which_all_answers_run():
 
 def test_round_times_are_means_of_each_matrix():
     metrics = {
-        'codedlm_round_seconds_total{matrix="qkv",phase="input"}': 0.2,
-        'codedlm_round_seconds_total{matrix="qkv",phase="check"}': 0.05,
-        'codedlm_round_seconds_total{matrix="head",phase="input"}': 0,
-        'codedlm_round_count_total{matrix="qkv"}': 100,
-        'codedlm_round_count_total{matrix="head"}': 0,
+        'codedlm_round_seconds_total{pass="answers",matrix="qkv",phase="input"}': 0.2,
+        'codedlm_round_seconds_total{pass="answers",matrix="qkv",phase="tail"}': 0.05,
+        'codedlm_round_seconds_total{pass="answers",matrix="head",phase="input"}': 0,
+        'codedlm_round_seconds_total{pass="prompts",matrix="qkv",phase="input"}': 0,
+        'codedlm_round_count_total{pass="answers",matrix="qkv"}': 100,
+        'codedlm_round_count_total{pass="answers",matrix="head"}': 0,
+        'codedlm_round_tail_seconds_total{pass="answers",cause="fault"}': 0.05,
     }
-    assert [line.split()[-4:] for line in format_round_times(metrics)] == [
-        ["input", "check", "sum", "rounds"],
-        ["2.000", "0.500", "2.500", "100"],
+    assert [" ".join(line.split()) for line in format_round_times(metrics)] == [
+        "answers, ms input tail sum rounds",
+        "qkv 2.000 0.500 2.500 100",
+        "all 80.0% 20.0%",
+        "tail by cause: fault 20.0%",
     ]
     assert format_round_times({"codedlm_weight_rounds_total": 5}) == []
 

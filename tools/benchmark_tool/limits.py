@@ -1,12 +1,12 @@
 """Computes the rooflines of a run: the token rate at which each resource would be saturated."""
 
-import re
 import statistics
 from collections.abc import Iterator, Sequence
 
 from benchmark_tool import rooflines
 from benchmark_tool.emulation import SLOW_CORE_SPEED, get_node_cores
 from benchmark_tool.resource_usage import ResourceUsage, sample_resource_usage
+from benchmark_tool.round_times import format_round_times
 from benchmark_tool.station_driver import SESSION_COUNT, StationDriver
 from load_tool.history import RunHistory
 from load_tool.station import Node
@@ -26,6 +26,20 @@ def run_prompts(driver: StationDriver, requests: list[JsonObject]) -> tuple[RunH
     rate = token_count / history.duration_s
     batch_size = min(token_count, PROMPT_BATCH_SIZE)
     return history, format_limits(driver, usage, token_count, rate, SESSION_COUNT, batch_size)
+
+
+def run_mixed_load(driver: StationDriver, document: JsonObject) -> tuple[RunHistory, str]:
+    """Runs prompts and answers, and also returns the rooflines of all their computed tokens."""
+    start = sample_resource_usage(driver.station)
+    history = driver.run_document(document)
+    usage = sample_resource_usage(driver.station).subtract_sample(start)
+    token_count = sum(
+        history.counters.get(f"codedlm_{kind}_tokens_total", 0)
+        for kind in ("prefilled", "generated")
+    )
+    rate = token_count / history.duration_s
+    limits = format_limits(driver, usage, token_count, rate, SESSION_COUNT, SESSION_COUNT)
+    return history, f"\n  {token_count:.0f} computed tokens in {history.duration_s:.1f} s{limits}"
 
 
 def format_limits(
@@ -56,25 +70,6 @@ def format_limits(
             layer_ms = 1000 * row_count / rate / driver.model.layer_count
             lines.append(f"{label:<40}{rate:8.1f}{tokens_per_s / rate:7.0%}{layer_ms:8.2f}")
     return "".join(f"\n  {line}" for line in [*lines, *format_round_times(usage.metrics)])
-
-
-def format_round_times(metrics: dict[str, float]) -> list[str]:
-    """Returns a table of the mean milliseconds per round, or no line if no counter exists."""
-    times_ms: dict[str, dict[str, float]] = {}
-    for name, time_s in metrics.items():
-        if name.startswith("codedlm_round_seconds_total{"):
-            labels = dict(re.findall(r'(\w+)="([^"]*)"', name))
-            if count := metrics.get(f'codedlm_round_count_total{{matrix="{labels["matrix"]}"}}'):
-                times_ms.setdefault(labels["matrix"], {})[labels["phase"]] = 1000 * time_s / count
-    if not times_ms:
-        return []
-    phases = list(dict.fromkeys(phase for row in times_ms.values() for phase in row))
-    lines = [f"{'ms per round':<14}" + "".join(f"{p:>13}" for p in [*phases, "sum", "rounds"])]
-    for matrix, row in times_ms.items():
-        values_ms = [*(row.get(phase, 0) for phase in phases), sum(row.values())]
-        count = metrics[f'codedlm_round_count_total{{matrix="{matrix}"}}']
-        lines.append(f"{matrix:<14}" + "".join(f"{v:13.3f}" for v in values_ms) + f"{count:13.0f}")
-    return lines
 
 
 def _list_link_times(driver: StationDriver, usage: ResourceUsage) -> Iterator[tuple[str, float]]:

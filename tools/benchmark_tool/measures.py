@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from benchmark_tool import audits, decode_window, figures, lone_question, rooflines, shared_station
-from benchmark_tool.limits import run_prompts
+from benchmark_tool.limits import run_mixed_load, run_prompts
 from benchmark_tool.lone_question import LONG_PROMPT_TOKEN_COUNT, QUESTION_TOKEN_COUNT
 from benchmark_tool.station_driver import SESSION_COUNT, StationDriver
 from load_tool import generators
@@ -63,7 +63,8 @@ def measure_peak(driver: StationDriver, request_count: int) -> str:
     has_faults = driver.options.has_faults
     driver.warm_up(has_faults=has_faults)
     document = driver.make_peak(request_count, has_faults=has_faults)
-    return figures.format_latencies(driver.run_document(document), document)
+    history, limits = run_mixed_load(driver, document)
+    return figures.format_latencies(history, document) + limits
 
 
 def measure_fault_cost(driver: StationDriver, request_count: int) -> str:

@@ -39,6 +39,22 @@ double RoundDispatcher::GetPlannedCost(const Round& round, uint32_t slot) const 
   return round.spec.merge ? round.spec.merge->device_costs[slot] : timings_.GetRelativeCost(slot);
 }
 
+BySlot<double> RoundDispatcher::GetPlannedWork(const Round& round) const {
+  BySlot<double> work{};
+  coding::ForEachSlot(round.attempt.timed_slots, [&](uint32_t slot) {
+    work[slot] = std::popcount(round.attempt.first_tiles[slot].shares) * GetRoleCost(round, slot);
+  });
+  return work;
+}
+
+double RoundDispatcher::GetRoleCost(const Round& round, uint32_t slot) const {
+  const coding::Code& code = devices_.GetCode();
+  const RoundSpec& spec = round.spec;
+  if (!code.IsParityRole(code.GetRole(slot, spec.layout.shape.rotation))) return 1;
+  const double cost = spec.merge ? spec.merge->parity_cost : timings_.GetParityCost();
+  return cost == 0 || spec.request.has_cache() ? spec.parity_cost : cost;
+}
+
 void RoundDispatcher::SendInput(Round& round) {
   if (round.sent_part_count == 0) {
     round.attempt.first_tiles = PlanRequests(round).tiles;
@@ -128,18 +144,14 @@ TilePlan RoundDispatcher::PlanRequests(const Round& round) const {
 
 void RoundDispatcher::SetCosts(const Round& round, bool is_latency_bound,
                                TileDemand& demand) const {
-  const coding::Code& code = devices_.GetCode();
   const RoundSpec& spec = round.spec;
   const bool is_first_request = round.attempt.replies.GetRequestedSlots() == 0;
-  double parity_cost = spec.merge ? spec.merge->parity_cost : timings_.GetParityCost();
-  if (parity_cost == 0 || spec.request.has_cache()) parity_cost = spec.parity_cost;
-  if (is_latency_bound) parity_cost = 1;
   const Seconds tile_time = Seconds(std::max(spec.share_time, Duration(1))) / demand.tile_count;
   coding::ForEachSlot(GetEligibleSlots(round), [&](uint32_t slot) {
     if (is_first_request && spec.request.is_bulk())
       demand.backlogs[slot] = kBacklogWeight * EstimateDeviceBacklog(slot) / tile_time;
-    const bool is_parity = code.IsParityRole(code.GetRole(slot, spec.layout.shape.rotation));
-    demand.tile_costs[slot] = GetPlannedCost(round, slot) * (is_parity ? parity_cost : 1);
+    demand.tile_costs[slot] =
+        GetPlannedCost(round, slot) * (is_latency_bound ? 1 : GetRoleCost(round, slot));
   });
   if (is_latency_bound) {
     demand.device_cost = std::numeric_limits<double>::infinity();

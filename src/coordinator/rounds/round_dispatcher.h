@@ -39,6 +39,8 @@ class RoundDispatcher {
 
   // Returns the relative cost for which the slot's tiles are planned.
   double GetPlannedCost(const Round& round, uint32_t slot) const;
+  // Returns each slot's first shares, in tiles of a plain shard.
+  BySlot<double> GetPlannedWork(const Round& round) const;
 
   // Sends the input that has not been sent in this attempt. The first call chooses the devices;
   // there are none if too few are responsive.
@@ -59,6 +61,8 @@ class RoundDispatcher {
 
  private:
   TilePlan PlanRequests(const Round& round) const;
+  // Returns how many times longer the slot's tiles take than those of a plain shard.
+  double GetRoleCost(const Round& round, uint32_t slot) const;
   void SetCosts(const Round& round, bool is_latency_bound, TileDemand& demand) const;
   // Returns how long the slot needs for the tiles that it owes to foreground rounds.
   Duration EstimateDeviceBacklog(uint32_t slot) const;

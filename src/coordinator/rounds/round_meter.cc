@@ -5,8 +5,39 @@
 namespace codedlm::coordinator {
 namespace {
 
+constexpr double kMoreWorkFactor = 1.1;
+
 RoundTotals::Class& GetRoundClass(RoundTotals& totals, const Round& round) {
   return round.spec.request.is_bulk() ? totals.bulk : totals.interactive;
+}
+
+// Returns when half of the timed devices had sent all their shares, and when 90% had, but at most
+// all except one. A time that has not come is the maximum.
+std::pair<TimePoint, TimePoint> FindFinishTimes(const RoundAttempt& attempt) {
+  BySlot<TimePoint> times;
+  times.fill(TimePoint::max());
+  int count = 0;
+  coding::ForEachSlot(attempt.timed_slots, [&](uint32_t slot) {
+    if (attempt.latencies[slot] != Duration())
+      times[count] = attempt.input_time + attempt.latencies[slot];
+    ++count;
+  });
+  std::sort(times.begin(), times.begin() + count);
+  return {times[std::max((count + 1) / 2 - 1, 0)],
+          times[std::max(std::min((9 * count + 9) / 10, count - 1) - 1, 0)]};
+}
+
+TailCause FindTailCause(const Round& round, const BySlot<double>& planned_work) {
+  if (round.state != RoundState::kCollecting) return TailCause::kFault;
+  const RoundAttempt& attempt = round.attempt;
+  const double last_work =
+      planned_work[std::ranges::max_element(attempt.latencies) - attempt.latencies.begin()];
+  uint32_t lighter_count = 0;
+  coding::ForEachSlot(attempt.timed_slots, [&](uint32_t slot) {
+    if (planned_work[slot] * kMoreWorkFactor < last_work) ++lighter_count;
+  });
+  return 2 * lighter_count >= coding::CountSlots(attempt.timed_slots) ? TailCause::kMoreWork
+                                                                      : TailCause::kSlowerDevice;
 }
 
 }  // namespace
@@ -25,19 +56,34 @@ void RoundMeter::UpdateTotals() {
   if (is_busy) totals_.busy_time += elapsed;
 }
 
-void RoundMeter::RecordPhases(const Round& round) {
+void RoundMeter::RecordPhases(const Round& round, const BySlot<double>& planned_work) {
   const RoundAttempt& attempt = round.attempt;
   const TimePoint now = loop_.GetTime();
   TimePoint time = std::exchange(result_times_[round.spec.request.lane()], now);
   if (round.spec.request.weights().matrix_index() == 0) time = attempt.input_time;
+  if (round.spec.request.is_background()) return;
+  RoundTotals::Class& totals = GetRoundClass(totals_, round);
   RoundTotals::Breakdown& breakdown =
-      totals_.breakdowns[static_cast<size_t>(round.spec.matrix_kind)];
+      totals.breakdowns[static_cast<size_t>(round.spec.matrix_kind)];
   ++breakdown.round_count;
-  const std::array end_times = {attempt.input_time, attempt.input_time + attempt.held_time,
-                                attempt.first_reply_time, attempt.verification_time, now};
+  const auto [half_time, most_time] = FindFinishTimes(attempt);
+  // A device that others have replaced never finishes, and the wait for them is the tail.
+  const TimePoint last_time =
+      std::min(attempt.verification_time, attempt.input_time + std::ranges::max(attempt.latencies));
+  const std::array end_times = {attempt.input_time,
+                                attempt.input_time + attempt.held_time,
+                                attempt.first_reply_time,
+                                std::min(half_time, last_time),
+                                std::min(most_time, last_time),
+                                attempt.verification_time,
+                                now};
+  static_assert(end_times.size() == kRoundPhaseNames.size());
   for (size_t phase = 0; phase < end_times.size(); ++phase) {
     const TimePoint end_time = std::clamp(end_times[phase], time, now);
-    breakdown.phase_times[phase] += end_time - std::exchange(time, end_time);
+    const Duration duration = end_time - std::exchange(time, end_time);
+    breakdown.phase_times[phase] += duration;
+    if (phase == kTailPhaseIndex)
+      totals.tail_times[static_cast<size_t>(FindTailCause(round, planned_work))] += duration;
   }
 }
 

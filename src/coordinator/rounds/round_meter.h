@@ -17,7 +17,7 @@ class RoundMeter {
   // Call before `round` is removed.
   void RecordAcceptance(const Round& round);
   // Call when every group of a weight round has been consumed.
-  void RecordPhases(const Round& round);
+  void RecordPhases(const Round& round, const BySlot<double>& planned_work);
   const RoundTotals& GetTotals() const { return totals_; }
 
  private:

@@ -471,7 +471,8 @@ void RoundRunner::RecordResults(Round& round) {
     hold_budgets_[round.spec.request.merged_lane() - 1].RecordWait(loop_.GetTime(),
                                                                    attempt.held_time);
   }
-  if (round.spec.request.has_weights()) meter_.RecordPhases(round);
+  if (round.spec.request.has_weights())
+    meter_.RecordPhases(round, dispatcher_.GetPlannedWork(round));
 }
 
 void RoundRunner::AcceptRound(const RoundPointer& round) {

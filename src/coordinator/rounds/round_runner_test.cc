@@ -229,6 +229,32 @@ class RoundRunnerTest : public ::testing::Test {
   bool has_failed_ = false;
 };
 
+TEST_F(RoundRunnerTest, MetersTheWaitForTheLastDeviceAsTheTail) {
+  const RoundTotals::Class& totals = runner_.GetTotals().interactive;
+  const auto get_tail_time = [&](TailCause cause) {
+    return totals.tail_times[static_cast<size_t>(cause)];
+  };
+  StartRound();
+  coding::SlotMask last_slot = coding::MakeSlotMask(GetFirstSlot());
+  AnswerRequests(kAllSlots & ~last_slot);
+  KeepAlive(last_slot, 1ms);
+  AnswerRequests(last_slot);
+  ASSERT_TRUE(is_accepted_);
+  const Duration tail_time = totals.breakdowns[kMatrixIndex].phase_times[kTailPhaseIndex];
+  EXPECT_GE(tail_time, 1ms);
+  EXPECT_EQ(get_tail_time(TailCause::kMoreWork) + get_tail_time(TailCause::kSlowerDevice),
+            tail_time);
+  EXPECT_EQ(get_tail_time(TailCause::kFault), 0ms);
+
+  StartRound();
+  last_slot = coding::MakeSlotMask(GetFirstSlot());
+  AnswerRequests(kAllSlots & ~last_slot);
+  scheduler_.RunFor(3ms);
+  AnswerRequests(kAllSlots & ~last_slot);
+  ASSERT_TRUE(is_accepted_);
+  EXPECT_GE(get_tail_time(TailCause::kFault), 2ms);
+}
+
 TEST_F(RoundRunnerTest, LongRoundTripAddsASpareShareAndAvoidsTheDeviceThatItHid) {
   records_[12].is_excluded = records_[13].is_excluded = true;
   devices_.SetSlotRecords(records_);
