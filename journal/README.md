@@ -42,6 +42,7 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 - [device-backlogs](device-backlogs.md): tiles of prompts go to the least busy devices, and what did not pay for answers
 - [merged-lanes](merged-lanes.md): rounds that the devices multiply once for all owners, the wavefront, and prompt rows in the answers' passes
 - [staying-merged](staying-merged.md): the product in virtual time, why owners fell out of their merge, and the gain of each part alone and together
+- [where-the-time-goes](where-the-time-goes.md): the full main job beside its limit, by phase, with the causes of the tail
 - [prompts-beside-answers](prompts-beside-answers.md): the rooflines of a prompt, why riding lost to bulk passes with slices, and follow-ups
 - [one-scheduler](one-scheduler.md): one planner for prompts and answers, and a bound on the token gap
 - [prompt-priority](prompt-priority.md): whether prompts or answers go first in a burst
