@@ -111,9 +111,10 @@ def set_up_station(network, ssh_command, release, package):
 
 def check_stored_answers(station, answers):
     for replica in station.replicas:
-        for answer in answers:
-            stored = replica.fetch_json(f"/v1/requests/{answer.request_id}")
-            assert stored["token_ids"] == answer.token_ids
+        paths = [f"/v1/requests/{answer.request_id}" for answer in answers]
+        with ThreadPoolExecutor(8) as pool:
+            for answer, stored in zip(answers, pool.map(replica.fetch_json, paths), strict=True):
+                assert stored["token_ids"] == answer.token_ids
         assert replica.fetch_json("/v1/status")["exclusions"] == []
 
 
