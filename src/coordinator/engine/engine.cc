@@ -195,6 +195,7 @@ void Engine::StartPasses() {
     return RequestPass();
   }
   StartPromptPass(plan);
+  StartTakeoverPass(plan);
   if (!StartAnswerPass(plan) && FindMergedPass() == nullptr) merger_.Withdraw();
 }
 
@@ -209,8 +210,29 @@ void Engine::StartPromptPass(const PassPlan& plan) {
   std::vector<SessionChunk> chunks =
       spreader_.PlanPass(ListSessions(plan.prompts), plan.prompt_limits);
   if (chunks.empty()) return;
+  for (const SessionChunk& chunk : chunks) chunk.session->has_had_prompt_pass = true;
   integrity_.RecordStart(chunks);
   spreader_.StartPass(std::move(chunks));
+}
+
+void Engine::StartTakeoverPass(const PassPlan& plan) {
+  const auto answers = std::ranges::find_if(
+      answers_, [](const AnswerPipeline& other) { return other.pipeline.IsIdle(); });
+  if (plan.takeovers.empty() || answers == answers_.end() || HasTakeoverPass()) return;
+  std::vector<SessionChunk> chunks =
+      FillPass(ListSessions(plan.takeovers), plan.takeover_row_count, !cache_.IsWriteBackFull());
+  if (chunks.empty()) return;
+  integrity_.RecordStart(chunks);
+  answers->start_time = loop_.GetTime();
+  answers->is_merged = false;
+  answers->is_beside_prompts = answers->has_takeovers = true;
+  answers->pipeline.StartPass(std::move(chunks), {});
+}
+
+bool Engine::HasTakeoverPass() const {
+  return std::ranges::any_of(answers_, [](const AnswerPipeline& answers) {
+    return !answers.pipeline.IsIdle() && answers.has_takeovers;
+  });
 }
 
 bool Engine::StartAnswerPass(const PassPlan& plan) {
@@ -234,7 +256,8 @@ bool Engine::StartAnswerPass(const PassPlan& plan) {
   integrity_.RecordStart(chunks);
   answers->start_time = loop_.GetTime();
   answers->is_merged = options.merge.has_value();
-  answers->is_beside_prompts = is_beside_prompts;
+  answers->has_takeovers = false;
+  answers->is_beside_prompts = is_beside_prompts || HasTakeoverPass();
   answers->pipeline.StartPass(std::move(chunks), options);
   return answers->is_merged;
 }
@@ -261,7 +284,7 @@ EngineSnapshot Engine::MakeSnapshot() const {
                           .max_row_count = options_.tuning.max_pass_row_count,
                           .min_lane_row_count = options_.tuning.lanes.min_lane_row_count};
   for (const AnswerPipeline& answers : answers_) {
-    if (answers.pipeline.IsIdle()) continue;
+    if (answers.pipeline.IsIdle() || answers.has_takeovers) continue;
     snapshot.answer_pass_progress.push_back(answers.pipeline.GetProgress());
     snapshot.answer_pass_age =
         std::max(snapshot.answer_pass_age, loop_.GetTime() - answers.start_time);

@@ -98,7 +98,8 @@ class Engine final : public Generator, private DeviceObserver {
     PassPipeline pipeline;
     TimePoint start_time;
     bool is_merged = false;
-    bool is_beside_prompts = false;
+    bool is_beside_prompts = false;  // Or beside a pass of takeovers.
+    bool has_takeovers = false;      // Instead of answers.
   };
 
   void OnDeviceDisconnected(uint32_t slot) override;
@@ -112,6 +113,8 @@ class Engine final : public Generator, private DeviceObserver {
   void StartPasses();
   SessionTable::SessionList ListSessions(const std::vector<size_t>& indexes) const;
   void StartPromptPass(const PassPlan& plan);
+  void StartTakeoverPass(const PassPlan& plan);
+  bool HasTakeoverPass() const;
   // Returns false if it neither starts a merged pass nor waits for one.
   bool StartAnswerPass(const PassPlan& plan);
   // Returns null if none is running.

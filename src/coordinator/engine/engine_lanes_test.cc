@@ -51,6 +51,29 @@ TEST_F(EngineLanesTest, EndOfAPromptDoesNotSupersedeTheRowsOfAnUnfinishedOne) {
   EXPECT_LT((scheduler_.GetTime() - start_time) / milliseconds(1), 2000);
 }
 
+TEST_F(EngineLanesTest, TakeoverWithoutItsOpenBlockDoesNotWaitForAPassOfPrompts) {
+  tuning_.spreads_prompts = false;
+  StartStation();
+  StartJob(0, "answer", MakePrompt(1, 100), 40);
+  WaitForTokens("answer", 20);
+  // The pass of this prompt makes no progress until its rounds time out.
+  engines_[1]->filter.should_drop = [](uint32_t /*slot*/, const Frame& frame) {
+    proto::CoordinatorMessage message;
+    return message.ParseFromString(frame.header) && message.round().is_bulk();
+  };
+  StartJob(1, "prompt", MakePrompt(2, 50), 1);
+  WaitUntil([&] { return !engines_[1]->engine.GetPromptPipeline().IsIdle(); });
+  engines_[0]->engine.StopJob("answer");
+  ASSERT_LT(answers_["answer"].size(), 28);  // The open block is still the second one.
+  ResumeJob(1, "answer");
+  EXPECT_TRUE(scheduler_.RunUntil([&] { return answers_["answer"].size() == 40; },
+                                  std::chrono::seconds(2)));
+  EXPECT_TRUE(answers_["prompt"].empty());
+  engines_[1]->filter.should_drop = nullptr;
+  ExpectReferenceAnswers();
+  EXPECT_GT(SumCounter(&GeneratorCounters::recomputed_tokens), kMaxAnswerRowCount);
+}
+
 TEST_F(EngineLanesTest, LongRoundTripDividesNineAnswersAmongThreeLanes) {
   tuning_.spreads_prompts = false;
   tuning_.lanes = {};

@@ -30,7 +30,13 @@ bool IsArrival(const SessionSnapshot& answer) {
   return answer.last_token_time == answer.admission_time && !answer.has_had_answer_pass;
 }
 
-// Takeovers go first, then short prompts, then longer recomputations, and then the other prompts.
+// The last rows of a longer recomputation stay with the prompts, whose passes peers can share.
+bool IsTakeover(const SessionSnapshot& session) {
+  return session.answer_token_count > 0 && !session.has_had_prompt_pass &&
+         session.pending_row_count <= RecomputationOrder::kMaxTakeoverRowCount;
+}
+
+// Short recomputations go first, then short prompts, longer recomputations, and the other prompts.
 std::pair<int, uint64_t> GetPromptOrder(const SessionSnapshot& session) {
   if (session.answer_token_count == 0)
     return {session.overtakes_recomputations ? 1 : 3, session.prompt_rank};
@@ -67,20 +73,25 @@ PassPlan PlanPasses(const EngineSnapshot& snapshot) {
       has_answers && std::ranges::none_of(snapshot.answer_pass_progress, [&](double progress) {
         return IsAnswerPassLate(snapshot.answer_pass_age / 2, progress, snapshot.excess_round_trip);
       });
-  PassPlan plan;
+  // One open block. Each further row would lengthen the token gaps of the owner's other answers.
+  PassPlan plan{.takeover_row_count =
+                    std::min<uint32_t>(snapshot.max_row_count, model::kBlockPositions)};
   std::vector<size_t> last_rows;
   for (size_t index = 0; index < sessions.size(); ++index) {
     const SessionSnapshot& session = sessions[index];
     if (!session.is_runnable) continue;
     if (IsAnswer(session)) {
       plan.answers.push_back(index);
+    } else if (IsTakeover(session)) {
+      plan.takeovers.push_back(index);
     } else {
       (leaves_last_rows && session.pending_row_count == 1 ? last_rows : plan.prompts)
           .push_back(index);
     }
   }
-  std::ranges::stable_sort(plan.prompts, {},
-                           [&](size_t index) { return GetPromptOrder(sessions[index]); });
+  const auto get_order = [&](size_t index) { return GetPromptOrder(sessions[index]); };
+  std::ranges::stable_sort(plan.takeovers, {}, get_order);
+  std::ranges::stable_sort(plan.prompts, {}, get_order);
 
   if (!plan.prompts.empty())
     plan.prompt_limits = ChoosePromptLimits(snapshot, sessions[plan.prompts.front()], has_answers);

@@ -21,7 +21,9 @@ struct SessionSnapshot {
   TimePoint admission_time;
   // When this owner computed its last token; admission_time until then.
   TimePoint last_token_time;
-  bool has_had_answer_pass = false;  // On this owner.
+  // Both on this owner.
+  bool has_had_answer_pass = false;
+  bool has_had_prompt_pass = false;
 };
 
 struct EngineSnapshot {
@@ -50,7 +52,10 @@ struct PassPlan {
   std::vector<size_t> answers;
   // The running answer passes are abandoned first, so that their sessions join these.
   bool restarts_answer_passes = false;
-  // In the order in which they fill their rows.
+  // Both lists are in the order in which they fill their rows. A takeover lacks too many rows to
+  // join the answers. It gets an interactive pass, because a pass of prompts can take 10 s.
+  std::vector<size_t> takeovers;
+  uint32_t takeover_row_count = 0;  // The most rows of that pass.
   std::vector<size_t> prompts;
   PromptLimits prompt_limits;
 };

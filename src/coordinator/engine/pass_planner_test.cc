@@ -43,7 +43,20 @@ TEST_F(PassPlannerTest, ShortPromptOvertakesALongRecomputationButNoTakeover) {
   AddAnswer().pending_row_count = 129;
   AddPrompt(20).overtakes_recomputations = true;
   AddAnswer().pending_row_count = 128;
+  EXPECT_THAT(GetPlan().prompts, ElementsAre(1, 0));
+  EXPECT_THAT(GetPlan().takeovers, ElementsAre(2));
+  snapshot_.sessions.back().has_had_prompt_pass = true;
   EXPECT_THAT(GetPlan().prompts, ElementsAre(2, 1, 0));
+}
+
+TEST_F(PassPlannerTest, TakeoversShareAPassOfOneBlockAndTheShortestGoesFirst) {
+  snapshot_.max_row_count = 128;
+  for (const uint32_t row_count : {63, 17, 16}) AddAnswer().pending_row_count = row_count;
+  AddPrompt(40);
+  EXPECT_THAT(GetPlan().takeovers, ElementsAre(1, 0));
+  EXPECT_EQ(GetPlan().takeover_row_count, 64);
+  EXPECT_THAT(GetPlan().answers, ElementsAre(2));
+  EXPECT_THAT(GetPlan().prompts, ElementsAre(3));
 }
 
 TEST_F(PassPlannerTest, PromptGetsAWholePassBesideAnyNumberOfAnswers) {

@@ -62,6 +62,7 @@ struct Session {
   TimePoint admission_time;
   TimePoint last_token_time;
   bool has_had_answer_pass = false;
+  bool has_had_prompt_pass = false;
   // Positive while another session, here or on a peer, waits for a block of this prompt.
   uint32_t awaited_tick_count = 0;
 

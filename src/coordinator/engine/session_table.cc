@@ -182,7 +182,8 @@ std::vector<SessionSnapshot> SessionTable::MakeSnapshots() const {
          .overtakes_recomputations = recomputation_order_.MayOvertake(pending_count),
          .admission_time = session->admission_time,
          .last_token_time = session->last_token_time,
-         .has_had_answer_pass = session->has_had_answer_pass});
+         .has_had_answer_pass = session->has_had_answer_pass,
+         .has_had_prompt_pass = session->has_had_prompt_pass});
   }
   return snapshots;
 }
@@ -354,7 +355,11 @@ bool SessionTable::AwaitResidency(Session& session) {
       byte_count += cache_.GetSealedLayout(block->index).GetBlockValueSize();
   }
   const uint64_t previous_count = std::exchange(session.non_resident_bytes, byte_count);
-  if (byte_count == 0 || session.sequence->GetPendingCount() <= kMaxAnswerRowCount ||
+  // The blocks of other sessions may be loaded first, and the client of an answer is waiting.
+  const uint32_t max_row_count = session.CountAnswerTokens() > 0
+                                     ? RecomputationOrder::kMaxTakeoverRowCount
+                                     : kMaxAnswerRowCount;
+  if (byte_count == 0 || session.sequence->GetPendingCount() <= max_row_count ||
       byte_count > cache_.GetFreeResidentBytes()) {
     session.residency_timeout_tick = 0;
   } else if (previous_count == 0 || byte_count < previous_count) {
