@@ -17,9 +17,19 @@ constexpr Duration kHandoverDelay = std::chrono::seconds(1);
 constexpr Duration kRelayDelay = 3 * kHeartbeatInterval;
 // In which a process that wakes reads the heartbeats that have arrived meanwhile.
 constexpr Duration kInputDrainTime = std::chrono::milliseconds(10);
+// Until the answers of a peer have their blocks on their new owners, and their new standbys.
+constexpr Duration kTakeoverTime = std::chrono::seconds(5);
 constexpr Duration kGeneratorTimeout = std::chrono::seconds(30);
 // A peer that does not read gets no backlog of old heartbeats.
 constexpr size_t kMaxQueuedBytes = 16 << 10;
+
+void LogDemotion(const Demotion& demotion, const DemotionInput& input) {
+  if (!demotion.cause) return spdlog::info("the demotion has ended");
+  spdlog::info("{}", DescribeDemotion(demotion));
+  std::string text = FormatLagSample(input.own);
+  for (const LagSample& peer : input.ready_peers) text += "; a peer: " + FormatLagSample(peer);
+  spdlog::info("lag of this coordinator: {}", text);
+}
 
 bool HasBit(uint32_t mask, uint32_t index) { return ((mask >> index) & 1) != 0; }
 
@@ -178,11 +188,13 @@ void CoordinatorMonitor::ApplyDemotionRule() {
     }
   }
   input.is_leader_suspect |= !has_ready_follower;
+  if (std::exchange(ready_peer_count_, input.ready_peers.size()) > input.ready_peers.size())
+    takeover_end_time_ = time + kTakeoverTime;
+  input.has_recent_takeovers = time < takeover_end_time_;
   const Demotion previous = std::exchange(demotion_, UpdateDemotion(demotion_, input));
   if (demotion_.is_starved && !previous.is_starved)
     spdlog::info("the control loop stalls repeatedly, so this coordinator closes its streams");
-  if (demotion_.cause == previous.cause) return;
-  spdlog::info("{}", demotion_.cause ? DescribeDemotion(demotion_) : "the demotion has ended");
+  if (demotion_.cause != previous.cause) LogDemotion(demotion_, input);
 }
 
 proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {

@@ -88,6 +88,8 @@ class CoordinatorMonitor final : public TransportHandler {
   LagMeter lag_meter_;
   LagSample reported_lag_;
   Demotion demotion_;
+  size_t ready_peer_count_ = 0;
+  TimePoint takeover_end_time_;
   TimePoint last_send_time_;
   TimePoint listening_since_;  // The start of the process, or the end of its last stall.
   uint32_t differing_mask_ = 0;

@@ -48,9 +48,14 @@ bool HasSlowerRounds(const LagSample& sample, const LagSample& peer) {
 }
 
 std::optional<LagCause> FindLagBehindPeers(const DemotionInput& input) {
+  LagSample own = input.own;
+  if (input.has_recent_takeovers) {
+    own.round_cost.interactive_latency_seconds /= kMaxLagRatio;
+    own.round_cost.bulk_latency_seconds /= kMaxLagRatio;
+  }
   std::optional<LagCause> first_cause;
   for (const LagSample& peer : input.ready_peers) {
-    const std::optional<LagCause> cause = FindLagCause(input.own, peer);
+    const std::optional<LagCause> cause = FindLagCause(own, peer);
     // Two coordinators that lag in different measures must not demote each other.
     if (!cause || FindLagCause(peer, input.own)) continue;
     first_cause = std::min(*cause, first_cause.value_or(*cause));
@@ -105,6 +110,17 @@ Demotion UpdateDemotion(Demotion demotion, const DemotionInput& input) {
     demotion.end_time = std::min(demotion.end_time, input.time);
   }
   return demotion;
+}
+
+std::string FormatLagSample(const LagSample& sample) {
+  constexpr std::chrono::milliseconds kMillisecond(1);
+  const RoundCost& cost = sample.round_cost;
+  return fmt::format(
+      "replica_ms={} running={:.2f} ns_per_byte={:.1f} interactive_ms={:.1f} bulk_ms={:.1f} "
+      "ping_ms={}",
+      sample.replica_delay / kMillisecond, sample.running_fraction, 1e9 * cost.seconds_per_byte,
+      1e3 * cost.interactive_latency_seconds, 1e3 * cost.bulk_latency_seconds,
+      sample.ping_delay / kMillisecond);
 }
 
 std::string DescribeDemotion(const Demotion& demotion) {

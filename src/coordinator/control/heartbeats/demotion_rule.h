@@ -41,6 +41,9 @@ struct DemotionInput {
   // Whether the store's leader is a peer that is not ready, or no follower is among `ready_peers`.
   // The leader's link may then be what delays this replica, so that delay starts no hold time.
   bool is_leader_suspect = false;
+  // Whether a peer has just ceased to be ready. Its answers then slow this coordinator's rounds,
+  // and have no current standby, so another move would recompute their open blocks.
+  bool has_recent_takeovers = false;
 };
 
 struct Demotion {
@@ -65,6 +68,9 @@ std::optional<LagCause> FindLagCause(const LagSample& sample, const LagSample& r
 // not lagged for a hold time that triples with each relapse, and its pings are answered promptly.
 // Without a ready peer it is reinstated.
 Demotion UpdateDemotion(Demotion demotion, const DemotionInput& input);
+
+// Returns the values of `sample`, for the process log.
+std::string FormatLagSample(const LagSample& sample);
 
 // Returns the reason that operators see; empty unless the coordinator is demoted.
 std::string DescribeDemotion(const Demotion& demotion);

@@ -140,6 +140,27 @@ TEST_F(DemotionTest, SinglePausesWithShortStallsAfterThemCloseNoStream) {
   ExpectFullAnswer(streams_[1], specs_[1]);
 }
 
+TEST_F(DemotionTest, OwnerThatHasJustTakenOverAnswersNeedsALargerLag) {
+  StartStation();
+  StartAnswers();
+  RunRounds({5, 5, 5}, 30);
+  RunRounds({5, 5, 50}, 17);
+  ASSERT_TRUE(GetGenerator(2).lag.is_demoted);
+  RunRounds({5, 25, 50}, 30);
+  EXPECT_FALSE(GetGenerator(1).lag.is_demoted);
+  RunRounds({5, 25, 50}, 30);
+  EXPECT_TRUE(GetGenerator(1).lag.is_demoted);
+}
+
+TEST_F(DemotionTest, SecondOwnerWithMuchSlowerRoundsIsDemotedWithoutDelay) {
+  StartStation();
+  StartAnswers();
+  RunRounds({5, 5, 5}, 30);
+  RunRounds({5, 5, 50}, 17);
+  RunRounds({5, 100, 50}, 17);
+  EXPECT_TRUE(GetGenerator(1).lag.is_demoted);
+}
+
 // The parameter shifts the end of the outage against the survivor's reads.
 class StoreOutageDemotionTest : public DemotionTest, public ::testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Offsets, StoreOutageDemotionTest, ::testing::Range(0, 5));
