@@ -116,7 +116,7 @@ def test_a_gap_above_4_s_is_reported_with_the_events_of_its_time(tmp_path):
         "[2027-01-01 12:00:12.500] [info] round 7 is stalled\n"
     )
     log_paths = {"coordinator:1": log_path, "device:0": tmp_path / "missing"}
-    client = ClientHistory("r3", "stream", {}, token_times_s=[9, 10, 14])
+    client = ClientHistory("r3", "stream", {}, request_id="ab12", token_times_s=[9, 10, 14])
     history = RunHistory(
         "peak",
         clients=[client],
@@ -126,7 +126,7 @@ def test_a_gap_above_4_s_is_reported_with_the_events_of_its_time(tmp_path):
     assert format_gap_report(history, log_paths) == ""
     client.token_times_s[-1] = 20
     assert format_gap_report(history, log_paths).splitlines() == [
-        "largest gap: 10.00 s from 10.000 s, before token 2 of r3; 1 gaps exceed 4 s; "
+        "largest gap: 10.00 s from 10.000 s, before token 2 of r3 (ab12); 1 gaps exceed 4 s; "
         "2 of 2 events follow",
         "  9.500 fault: kill device:0",
         "  12.500 coordinator:1: [info] round 7 is stalled",

@@ -25,8 +25,8 @@ def format_gap_report(history: RunHistory, log_paths: dict[str, Path]) -> str:
         return ""
     length_s, start_s, client_id, token_index = max(gaps)
     events = [(event.time_s, f"fault: {event.description}") for event in history.events]
-    for client in history.clients:
-        events += [(event.time_s, f"{client.id}: {event.description}") for event in client.events]
+    client = next(client for client in history.clients if client.id == client_id)
+    events += [(event.time_s, f"{client_id}: {event.description}") for event in client.events]
     for name, path in log_paths.items():
         events += [
             (unix_s - history.start_unix_s, f"{name}: {text}") for unix_s, text in read_log(path)
@@ -38,7 +38,7 @@ def format_gap_report(history: RunHistory, log_paths: dict[str, Path]) -> str:
     ]
     return (
         f"largest gap: {length_s:.2f} s from {start_s:.3f} s, before token {token_index} of "
-        f"{client_id}; {len(gaps)} gaps exceed {MAX_UNREPORTED_GAP_S} s; "
+        f"{client_id} ({client.request_id}); {len(gaps)} gaps exceed {MAX_UNREPORTED_GAP_S} s; "
         f"{min(len(lines), MAX_LINE_COUNT)} of {len(lines)} events follow\n"
         + "".join(lines[:MAX_LINE_COUNT])
     )

@@ -258,6 +258,13 @@ void PromiseChecker::CheckEngineStatus(uint32_t coordinator_id,
       request.furthest_position = std::max(request.furthest_position, job.computed_token_count);
     }
   }
+  // The limit of the token gap does not cover the rounds of prompts.
+  if (profile_ == Profile::kDeviceFaults &&
+      status.pause_reason.ends_with("devices are returning correct shares")) {
+    ReportViolation("P6",
+                    fmt::format("a round of coordinator {} has stalled within the fault budget",
+                                coordinator_id));
+  }
   if (profile_ == Profile::kDeviceFaults && status.counters.recomputed_tokens > 0) {
     ReportViolation("P6", fmt::format("coordinator {} recomputed {} tokens within the fault budget",
                                       coordinator_id, status.counters.recomputed_tokens));
