@@ -463,6 +463,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [move-past-standby-recomputes](move-past-standby-recomputes.md): An answer whose owner and standby are demoted together recomputes its open block
 - [moves-cancel-cache-round-timeout](moves-cancel-cache-round-timeout.md): A request whose cache needed a withholding device moved between owners, and could be refused within the fault budget.
 - [partitioned-owner-pins-devices](partitioned-owner-pins-devices.md): An owner that was cut off from the other coordinators kept its blocks pinned, and the others paused and refused requests.
+- [paused-leader-blocks-audits](paused-leader-blocks-audits.md): A paused leader kept a follower from the store, and a required audit timed out
 - [paused-coordinator-fills-devices](paused-coordinator-fills-devices.md): With one coordinator paused, the finished requests in its cache kept the others from storing blocks
 - [paused-coordinator-holds-device-cache](paused-coordinator-holds-device-cache.md): The blocks of a paused coordinator filled the devices, and the others refused admitted requests
 - [peer-holds-job](peer-holds-job.md): A peer station with full memory accepted jobs, and computed nothing for them

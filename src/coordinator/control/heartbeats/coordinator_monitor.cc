@@ -81,6 +81,18 @@ void MarkQuarantine(const std::string& reason, CoordinatorReport& report) {
     report.generator.impairment_reason = reason;
 }
 
+// Every commit waits for the leader, so an impaired one would delay all owners' tokens. A paused
+// one may have also lost its link to a follower. Only the third coordinator could then compute,
+// and an audit needs two.
+bool ShouldTransferLeadership(std::span<const CoordinatorView> views, uint32_t own_id,
+                              Duration state_duration) {
+  if (views[own_id].IsImpaired()) return true;
+  return views[own_id].IsPaused() && state_duration >= kHandoverDelay &&
+         std::ranges::any_of(views, [](const CoordinatorView& view) {
+           return view.report.state == CoordinatorState::kRecovering;
+         });
+}
+
 void ReadPlanningFields(const proto::Heartbeat& heartbeat, CoordinatorView& view) {
   view.can_assign = heartbeat.can_assign() && !heartbeat.is_assignment_blocked();
   view.mask_version = heartbeat.mask_version();
@@ -266,10 +278,10 @@ void CoordinatorMonitor::SendHeartbeats() {
   const std::string header = self.heartbeat.SerializeAsString();
   for (uint32_t id = 0; id < peers_.size(); ++id) SendFrame(id, header);
   UpdateViews();
-  // Every commit waits for the leader, so an impaired one would delay all owners' tokens.
+  const uint32_t own_id = options_.coordinator_id;
+  if (!ShouldTransferLeadership(views_, own_id, time - self.state_time)) return;
   for (uint32_t id = 0; id < views_.size(); ++id) {
-    if (views_[options_.coordinator_id].IsImpaired() && views_[id].IsReady())
-      store_.TransferLeadership(id);
+    if (views_[id].IsReady()) store_.TransferLeadership(id);
   }
 }
 

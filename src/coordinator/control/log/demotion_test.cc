@@ -103,6 +103,19 @@ TEST_P(DemotionOfEachCoordinatorTest, SlowRoundsCostAnswersSlicesStandbysAndLead
   EXPECT_FALSE(GetGenerator(id).lag.is_demoted);
 }
 
+TEST_F(DemotionTest, PausedLeaderTransfersItsRoleOnlyIfAFollowerLacksTheStore) {
+  StartStation();
+  const uint32_t leader_id = *store_->GetLeader();
+  const uint32_t follower_id = (leader_id + 1) % 3;
+  GetGenerator(leader_id).status.pause_reason = "too few devices are ready";
+  RunFor(10);
+  EXPECT_EQ(store_->GetLeader(), leader_id);
+  network_.BlockLink(leader_id, follower_id);
+  RunFor(15);
+  EXPECT_EQ(store_->GetLeader(), (leader_id + 2) % 3);
+  EXPECT_EQ(GetReport(follower_id).state, CoordinatorState::kReady);
+}
+
 // The parameter is the period, in milliseconds, of which the control loop runs for 6%.
 class StarvationDemotionTest : public DemotionTest, public ::testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Periods, StarvationDemotionTest, ::testing::Values(100, 300, 1000));
