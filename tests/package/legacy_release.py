@@ -52,5 +52,6 @@ class UpgradeLoad(MaintenanceLoad):
         for answer, *expected in zip(self.answers, legacy_tokens, new_tokens, strict=True):
             assert answer.token_ids in expected, answer
             assert "ignore_eos" not in answer.body or expected[0] == expected[1], answer
-        assert not [answer for answer in self.answers if answer.is_resumed]
+        stream_errors = [answer.errors for answer in self.answers if answer.is_resumed]
+        assert not stream_errors, stream_errors
         self.print_summary()

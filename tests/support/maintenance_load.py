@@ -37,6 +37,7 @@ class Answer:
     fingerprint: str = ""
     token_ids: list = field(default_factory=list)
     reconnection_count: int = 0
+    errors: list = field(default_factory=list)  # The time, URL and cause of each reconnection.
     is_resumed: bool = False  # Its stream broke after the acknowledgement.
 
 
@@ -77,6 +78,7 @@ class MaintenanceLoad:
                 )
                 if is_final or not self._reconnects or time.monotonic() > deadline:
                     raise
+                answer.errors.append((time.strftime("%T"), self._replicas[index].url, repr(error)))
             answer.reconnection_count += 1
             time.sleep(0.1)
 
