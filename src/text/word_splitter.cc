@@ -22,6 +22,15 @@ constexpr std::string_view kByteLevelPattern =
 // Each kSpaceSymbol starts a word.
 constexpr std::string_view kSpaceSymbolPattern = "\u2581[^\u2581]*";
 
+// Each space ends a word.
+constexpr std::string_view kTrailingSpacePattern = "[^ ]* |[^ ]+";
+
+// Returns the regular expression for a Split on the string `literal`, or an empty one.
+std::string_view FindLiteralSplitPattern(const Json& literal, std::string_view behavior) {
+  if (literal == Json(kSpaceSymbol) && behavior == "MergedWithNext") return kSpaceSymbolPattern;
+  return literal == " " && behavior == "MergedWithPrevious" ? kTrailingSpacePattern : "";
+}
+
 // A byte that is printable in Latin-1 is its own character; the others follow from U+0100.
 const std::array<std::string, 256>& GetByteSpellings() {
   static const auto kSpellings = [] {
@@ -192,10 +201,9 @@ Status WordSplitter::AddPreTokenizer(const Json& pre_tokenizer) {
     const bool is_inverted = pre_tokenizer.value("invert", false);
     if (pattern.is_string() && (behavior == "Isolated" || (behavior == "Removed" && is_inverted)))
       return AddSplitStep(pattern.get<std::string>(), /*keeps_gaps=*/behavior == "Isolated");
-    if (GetMember(pre_tokenizer["pattern"], "String") == Json(kSpaceSymbol) &&
-        behavior == "MergedWithNext" && !is_inverted) {
-      return AddSplitStep(kSpaceSymbolPattern);
-    }
+    const std::string_view literal_pattern =
+        FindLiteralSplitPattern(GetMember(pre_tokenizer["pattern"], "String"), behavior);
+    if (!literal_pattern.empty() && !is_inverted) return AddSplitStep(literal_pattern);
   }
   if (type != "Sequence") return MakeUnsupportedError("pre_tokenizer", pre_tokenizer);
   for (const Json& step : pre_tokenizer.at("pretokenizers")) {

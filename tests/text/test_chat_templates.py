@@ -12,6 +12,35 @@ from tokenizer_support import SAMPLE_TEXTS, build_tokenizer, tokenize_requests
 from transformers import PreTrainedTokenizerFast
 
 TEMPLATES = {
+    "gemma3": r"""{{ bos_token }}
+{%- set has_system = messages[0]['role'] == 'system' -%}
+{%- for turn in (messages[1:] if has_system else messages) -%}
+    {%- if (turn['role'] == 'user') != (loop.index0 % 2 == 0) -%}
+        {{ raise_exception("roles must alternate") }}
+    {%- endif -%}
+    {{ '<|im_start|>' + ('model' if turn['role'] == 'assistant' else turn['role']) + '
+' + (messages[0]['content'] + '\n\n' if loop.first and has_system else "") }}
+    {%- if turn['content'] is string -%}{{ turn['content'] | trim }}
+    {%- elif turn['content'] is iterable -%}{{ turn['content'][0]['text'] }}{%- endif -%}
+    {{ '<|im_end|>\n' }}
+{%- endfor -%}
+{%- if add_generation_prompt -%}{{ '<|im_start|>model\n' }}{%- endif -%}""",
+    "ministral3": r"""{{- bos_token }}
+{%- if tools is defined and tools is not none and tools|length > 0 %}{{ tools|tojson }}{% endif %}
+{%- for turn in messages %}
+    {%- if turn.role == 'system' %}{{ '[SYSTEM_PROMPT]' + turn.content + '[/SYSTEM_PROMPT]' }}
+    {%- elif turn.content is not string %}{{ turn.content | sort(attribute='type') }}
+    {%- elif turn.role == 'user' %}{{ '<|im_start|>' + turn.content + '<|im_end|>' }}
+    {%- elif turn.content|length == 0 and turn.tool_calls is not defined %}
+        {{- raise_exception('an answer is empty') }}
+    {%- else %}
+        {{- turn.content }}
+        {%- for call in turn.tool_calls %}
+            {{- call.function.name + '[ARGS]' + call.function.arguments|tojson|safe }}
+        {%- endfor %}
+        {{- eos_token }}
+    {%- endif %}
+{%- endfor %}""",
     "llama2": r"""{% set has_system = messages[0]['role'] == 'system' %}
 {% for turn in (messages[1:] if has_system else messages) %}
   {% if (turn['role'] == 'user') != (loop.index0 % 2 == 0) %}

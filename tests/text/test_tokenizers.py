@@ -18,7 +18,7 @@ from transformers import AutoTokenizer, PreTrainedTokenizerFast
 
 from load_tool.station import get_binary_path, run_command
 
-FAMILIES = ["llama2", "llama3", "mistral", "phi4", "qwen", "smollm2"]
+FAMILIES = ["gemma3", "llama2", "llama3", "ministral3", "mistral", "phi4", "qwen", "smollm2"]
 
 
 def assert_same_tokens(directory, texts, encode_text):
@@ -43,6 +43,19 @@ def test_tokenizer_json_matches_hugging_face(family, tmp_path):
     for output in outputs:
         expected_text = tokenizer.decode(output["token_ids"])
         assert output["text"] in (expected_text, " " + expected_text)
+
+
+def test_split_after_each_space_matches_hugging_face(tmp_path):
+    """Gemma's normalizer leaves this pre-tokenizer no space to split at."""
+    tokenizer = build_tokenizer("qwen")
+    tokenizer.pre_tokenizer = pre_tokenizers.Sequence(
+        [
+            pre_tokenizers.Split(" ", "merged_with_previous"),
+            pre_tokenizers.ByteLevel(add_prefix_space=False, use_regex=False),
+        ]
+    )
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    assert_same_tokens(tmp_path, generate_texts(300), lambda text: tokenizer.encode(text).ids)
 
 
 def convert_to_format_2(description):

@@ -4,7 +4,16 @@ import json
 import random
 import subprocess
 
-from tokenizers import Regex, Tokenizer, decoders, models, normalizers, processors, trainers
+from tokenizers import (
+    AddedToken,
+    Regex,
+    Tokenizer,
+    decoders,
+    models,
+    normalizers,
+    processors,
+    trainers,
+)
 from tokenizers import pre_tokenizers as splitters
 
 from load_tool.station import get_binary_path
@@ -27,6 +36,12 @@ SAMPLE_TEXTS = [
 WORD_PATTERN = (
     r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|DIGITS"
     r"| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+"
+)
+# Splits words at changes of case, and keeps combining marks with their letters.
+CASED_WORD_PATTERN = (
+    r"[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]*[\p{Ll}\p{Lm}\p{Lo}\p{M}]+"
+    r"|[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]+[\p{Ll}\p{Lm}\p{Lo}\p{M}]*"
+    r"|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n/]*|\s*[\r\n]+|\s+(?!\S)|\s+"
 )
 SPECIAL_TOKENS = ["<unk>", "<s>", "</s>", "<|im_start|>", "<|im_end|>"]
 
@@ -59,10 +74,11 @@ def add_leading_token(tokenizer):
 
 
 def build_byte_level_tokenizer(family):
-    tokenizer = Tokenizer(models.BPE(ignore_merges=family == "llama3"))
+    tokenizer = Tokenizer(models.BPE(ignore_merges=family in ("llama3", "ministral3")))
     first_step = {
         "smollm2": splitters.Digits(individual_digits=True),
         "llama3": splitters.Split(Regex(WORD_PATTERN.replace("DIGITS", r"\p{N}{1,3}")), "isolated"),
+        "ministral3": splitters.Split(Regex(CASED_WORD_PATTERN), "isolated"),
         # Phi-4's form. Its pattern matches all text; this one leaves numbers to be removed.
         "phi4": splitters.Split(Regex(WORD_PATTERN.replace("|DIGITS", "")), "removed", invert=True),
         "qwen": splitters.Split(Regex(WORD_PATTERN.replace("DIGITS", r"\p{N}")), "isolated"),
@@ -73,7 +89,7 @@ def build_byte_level_tokenizer(family):
     tokenizer.decoder = decoders.ByteLevel()
     if family == "qwen":
         tokenizer.normalizer = normalizers.NFC()
-    if family == "llama3":
+    if family in ("llama3", "ministral3"):
         add_leading_token(tokenizer)
     train_model(tokenizer, initial_alphabet=splitters.ByteLevel.alphabet())
     return tokenizer
@@ -85,6 +101,9 @@ def build_byte_fallback_tokenizer(family):
         tokenizer.normalizer = normalizers.Sequence(
             [normalizers.Prepend("\u2581"), normalizers.Replace(" ", "\u2581")]
         )
+    elif family == "gemma3":
+        tokenizer.normalizer = normalizers.Replace(" ", "\u2581")
+        tokenizer.pre_tokenizer = splitters.Split(" ", "merged_with_previous")
     else:
         tokenizer.pre_tokenizer = splitters.Metaspace(prepend_scheme="first", split=False)
     tokenizer.decoder = decoders.Sequence(
@@ -92,7 +111,7 @@ def build_byte_fallback_tokenizer(family):
             decoders.Replace("\u2581", " "),
             decoders.ByteFallback(),
             decoders.Fuse(),
-            decoders.Strip(" ", left=1),
+            *([] if family == "gemma3" else [decoders.Strip(" ", left=1)]),
         ]
     )
     add_leading_token(tokenizer)
@@ -105,11 +124,14 @@ def build_byte_fallback_tokenizer(family):
 
 
 def build_tokenizer(family):
-    is_byte_level = family not in ("llama2", "mistral")
+    is_byte_level = family not in ("gemma3", "llama2", "mistral")
     tokenizer = (build_byte_level_tokenizer if is_byte_level else build_byte_fallback_tokenizer)(
         family
     )
     tokenizer.add_tokens(["<think>"] if is_byte_level else [])
+    if family == "gemma3":
+        contents = ["\n", "\n\n", "\t", "\u2581\u2581"]
+        tokenizer.add_tokens([AddedToken(content, normalized=False) for content in contents])
     return tokenizer
 
 
