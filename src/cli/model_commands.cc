@@ -24,7 +24,8 @@ void DefineArithmeticOptions(CLI::App& command, uint32_t& version,
                              std::optional<bool>& has_narrow_cache) {
   command
       .add_option("--arithmetic-version", version,
-                  "Version 1 is slower, and is the only one that releases before 0.5.0 run")
+                  "Version 1 is slower, and is the only one that releases before 0.5.0 run. "
+                  "An import uses version 3 only if the model needs it")
       ->check(CLI::Range(1U, model::kLatestArithmeticVersion))
       ->capture_default_str();
   // Bound to the variable itself, an absent flag would set it to false.
@@ -38,7 +39,7 @@ struct GenerateOptions {
   std::string preset;
   uint64_t seed = 1;
   uint32_t weight_bits = 4;
-  uint32_t arithmetic_version = model::kLatestArithmeticVersion;
+  uint32_t arithmetic_version = model::kDefaultArithmeticVersion;
   std::optional<bool> has_narrow_cache;
   std::optional<uint32_t> layer_count;
   std::optional<uint32_t> vocabulary_size;
@@ -53,6 +54,7 @@ Status RunGenerate(const GenerateOptions& options) {
   config.layer_count = options.layer_count.value_or(config.layer_count);
   config.vocabulary_size = options.vocabulary_size.value_or(config.vocabulary_size);
   model::SetDefaultPrecision(options.weight_bits, config);
+  model::SetPresetLayerDescriptions(config);
   ThreadPool pool;
   CODEDLM_RETURN_IF_ERROR(
       model::GenerateModel(options.preset, config, options.seed, options.output_directory, pool));

@@ -64,7 +64,7 @@ model::ModelConfig MakeEvidenceConfig(uint32_t arithmetic_version) {
 
 class EvidenceTest : public ::testing::Test {
  protected:
-  explicit EvidenceTest(uint32_t arithmetic_version = model::kLatestArithmeticVersion)
+  explicit EvidenceTest(uint32_t arithmetic_version = model::kDefaultArithmeticVersion)
       : temporary_(MakeEvidenceConfig(arithmetic_version)) {}
 
   const model::Model& GetModel() const { return temporary_.GetModel(); }

@@ -50,6 +50,10 @@ void MultiplyElements(std::span<const int32_t> values, std::span<const int16_t> 
 // SwiGLU in base 2, from narrow to wide values: output[i] = up[i] * gate[i] / (1 + 2^-gate[i]).
 void ApplyGatedUnit(std::span<const int32_t> gate, std::span<const int32_t> up,
                     std::span<int64_t> output);
+// The same with GELU in its tanh form: output[i] = up[i] * g / (1 + 2^-(g + 0.0084365 g^3)), for
+// g = gate[i].
+void ApplyGeluGatedUnit(std::span<const int32_t> gate, std::span<const int32_t> up,
+                        std::span<int64_t> output);
 
 // For `frequencies` in units of 2^-64 turns, writes twice as many `factors` in units of 2^-16: the
 // cosines of the angles at `position`, then their sines.

@@ -3,6 +3,7 @@
 
 #include "kernels/fixed_point.h"
 #include "kernels/fixed_point_inline.h"
+#include "kernels/instruction_set.h"
 #include "kernels/panel_layout.h"
 #include "kernels/short_lanes.h"
 
@@ -12,8 +13,12 @@ namespace {
 // A quintic for power / (1 + power), in units of 2^-16.
 constexpr std::array<uint16_t, 5> kTailCoefficients = {7332, 28744, 51844, 63045, 65381};
 
-int64_t ComputeGatedValue(int32_t gate, int32_t up) {
-  const uint32_t power = ComputeExp2(std::min<uint32_t>(std::abs(gate), kExp2Cutoff)) >> 15;
+// 0.044715 / (2 sqrt(2 / pi) log2(e))^2, in units of 2^-24.
+constexpr uint64_t kGeluCubicCoefficient = 141542;
+
+// `argument` is the magnitude of the sigmoid's argument, which has the sign of `gate`.
+int64_t ComputeGatedValue(int32_t gate, uint32_t argument, int32_t up) {
+  const uint32_t power = ComputeExp2(std::min<uint32_t>(argument, kExp2Cutoff)) >> 15;
   // The limit changes `tail` only for a gate of -1 to 1, whose activation does not depend on it.
   const uint32_t factor = std::min(2 * power, 65535U);
   uint32_t tail = 0;
@@ -22,6 +27,10 @@ int64_t ComputeGatedValue(int32_t gate, int32_t up) {
   }
   // The sigmoid is `tail` for a negative gate, and otherwise 65536 - tail.
   return (std::max(gate, 0) + (int64_t{-std::abs(gate)} * tail >> 16)) * up;
+}
+
+int64_t ComputeGatedValue(int32_t gate, int32_t up) {
+  return ComputeGatedValue(gate, static_cast<uint32_t>(std::abs(gate)), up);
 }
 
 // ComputeGatedValue with the polynomials in 16-bit lanes. Each 32-bit lane holds those of two
@@ -128,6 +137,19 @@ void ApplyGatedUnit(std::span<const int32_t> gate, std::span<const int32_t> up,
       }
     }
     for (; i < gate.size(); ++i) output[i] = ComputeGatedValue(gate[i], up[i]);
+  });
+}
+
+void ApplyGeluGatedUnit(std::span<const int32_t> gate, std::span<const int32_t> up,
+                        std::span<int64_t> output) {
+  RunVectorized([=] {
+    for (size_t i = 0; i < gate.size(); ++i) {
+      const uint32_t magnitude = std::min<uint32_t>(std::abs(gate[i]), 16 << kNarrowFractionBits);
+      const auto square = static_cast<uint32_t>(uint64_t{magnitude} * magnitude >> 16);
+      const auto cube = static_cast<uint32_t>(uint64_t{square} * magnitude >> 16);
+      const auto cubic_term = static_cast<uint32_t>(cube * kGeluCubicCoefficient >> 24);
+      output[i] = ComputeGatedValue(gate[i], magnitude + cubic_term, up[i]);
+    }
   });
 }
 

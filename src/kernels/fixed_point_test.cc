@@ -132,6 +132,20 @@ TEST_P(FixedPointTest, GatedUnitMatchesFloatingPoint) {
   }
 }
 
+TEST_P(FixedPointTest, GeluGatedUnitMatchesFloatingPoint) {
+  auto gate = DrawValues<int32_t>(5001, -(20 << 16), 20 << 16);
+  gate.insert(gate.end(), {0, 1, -1, kNarrowLimit, -kNarrowLimit});
+  const auto up = DrawValues<int32_t>(gate.size(), -kNarrowLimit, kNarrowLimit);
+  std::vector<int64_t> output(gate.size());
+  ApplyGeluGatedUnit(gate, up, output);
+  const double slope = std::sqrt(2 / std::numbers::pi);
+  for (size_t i = 0; i < gate.size(); ++i) {
+    const double x = gate[i] / (65536 * 2 * slope * std::numbers::log2e);
+    const double expected = gate[i] * (1 + std::tanh(slope * (x + 0.044715 * x * x * x))) / 2;
+    ASSERT_NEAR(static_cast<double>(output[i]), expected * up[i], 1e-3 * 65536 * std::abs(up[i]));
+  }
+}
+
 TEST_P(FixedPointTest, GatedUnitEqualsItsDefinition) {
   std::vector<int32_t> gate = DrawValues<int32_t>(999, -kNarrowLimit, kNarrowLimit);
   for (int32_t value = -(17 << 16); value <= 17 << 16; ++value) {

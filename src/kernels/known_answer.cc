@@ -242,6 +242,24 @@ void RunKeyBias(KernelTrial& trial) {
   trial.AddOutput(weights);
 }
 
+void RunGeluAndWindow(KernelTrial& trial) {
+  const auto gate = trial.DrawValues<int32_t>(kTestVectorSize, 20);
+  std::vector<int64_t> products(gate.size());
+  ApplyGeluGatedUnit(gate, trial.DrawValues<int32_t>(gate.size(), 20), products);
+  trial.AddOutput(products);
+
+  const NarrowTestBlock block = DrawNarrowBlock(trial);
+  NarrowQuery query;
+  query.Assign(trial.DrawValues<int8_t>(kTestHeadSize, 8), 125);
+  BlockVector<int32_t> scores;
+  std::ranges::copy(trial.DrawValues<int32_t>(kTilePositions, 10), scores.begin());
+  std::vector<BlockVector<int16_t>> weights(1);
+  NarrowBlockSummary summary;
+  WeighNarrowBlockSuffix(block.steps, kTestHeadSize, query, 13, scores, weights[0], summary);
+  trial.AddOutput(weights);
+  trial.AddOutput(summary.mass);
+}
+
 void RunBlockQuantization(KernelTrial& trial) {
   const auto values = trial.DrawValues<int32_t>(kTestVectorSize, 28);
   std::vector<int8_t> quantized(values.size());
@@ -280,7 +298,7 @@ struct KnownAnswer {
   uint64_t expected_checksum;  // Recorded with InstructionSet::kScalar.
 };
 
-constexpr std::array<KnownAnswer, 13> kKnownAnswers = {{
+constexpr std::array<KnownAnswer, 14> kKnownAnswers = {{
     {"rescaling", RunRescaling, 0x64926f281d3e5856},
     {"normalization", RunNormalization, 0x823393c37c8dd889},
     {"gated unit", RunGatedUnit, 0x11fc5c4e2dcd1813},
@@ -294,6 +312,7 @@ constexpr std::array<KnownAnswer, 13> kKnownAnswers = {{
     {"key bias", RunKeyBias, 0x32c8386f751a1e7d},
     {"block quantization", RunBlockQuantization, 0x65c3b916117896b0},
     {"matrix products", RunMatrixProducts, 0x12af64d4ca44b54c},
+    {"GELU and attention window", RunGeluAndWindow, 0xf6ba86d725d309af},
 }};
 
 }  // namespace

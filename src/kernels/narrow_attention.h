@@ -67,6 +67,12 @@ void WeighNarrowBlock(const NarrowSteps& steps, size_t head_size,
                       NarrowBlockSummary* summaries, size_t summary_stride,
                       std::span<const BlockVector<int32_t>> bias_logits = {});
 
+// WeighNarrowBlock for one query whose window starts at `first_position` of the block, which is
+// below kTilePositions. Earlier positions get the weight 0, whatever their scores are.
+void WeighNarrowBlockSuffix(const NarrowSteps& steps, size_t head_size, const NarrowQuery& query,
+                            size_t first_position, BlockVector<int32_t>& scores,
+                            BlockVector<int16_t>& relative_weights, NarrowBlockSummary& summary);
+
 // Applies the shifts that ComputeAttentionWeights wrote to the summaries.
 void RoundNarrowWeights(std::span<const BlockVector<int16_t>> relative_weights,
                         const NarrowBlockSummary* summaries, size_t summary_stride,

@@ -97,8 +97,18 @@ class BlockWeigher {
                  static_cast<int16_t>((summary.level << kLogitFractionBits) - max_logit)};
   }
 
+  // Precedes ScaleScores. Makes the earlier positions copies of `position`, so that they do not
+  // affect the largest score.
+  void RepeatPosition(size_t position, BlockVector<int32_t>& scores) {
+    std::fill_n(key_scales_.begin(), position, key_scales_[position]);
+    std::fill_n(scores.begin(), position, scores[position]);
+  }
+
+  // With kIsMasked, `masks` has 0 for the positions to omit, and -1 for the others.
+  template <bool kIsMasked = false>
   void ComputeWeights(const Distances& distances, const BlockVector<int32_t>& scores,
-                      BlockVector<int16_t>& weights, NarrowBlockSummary& summary) const {
+                      BlockVector<int16_t>& weights, NarrowBlockSummary& summary,
+                      const int16_t* masks = nullptr) const {
     const I max_score = BroadcastLane<I>(distances.max_score);
     const S factor = BroadcastLane<S>(distances.factor);
     const S offset = BroadcastLane<S>(distances.offset);
@@ -110,8 +120,8 @@ class BlockWeigher {
     CODEDLM_UNROLL for (size_t i = 0; i < kTilePositions; i += kShortCount) {
       const S distance =
           MultiplyFractions(PackToShorts(load_distances(i), load_distances(i + kIntCount)), factor);
-      const S exponential =
-          ComputeShortExp2(SelectMinimum(distance + offset, S{} + kMaxBlockDistance));
+      S exponential = ComputeShortExp2(SelectMinimum(distance + offset, S{} + kMaxBlockDistance));
+      if constexpr (kIsMasked) exponential &= LoadUnaligned<S>(masks + i);
       const S weight = MultiplyFractions(exponential, LoadUnaligned<S>(&value_scales_[i]));
       StoreUnaligned(weight, &weights[i]);
       masses = AddPairProducts(exponential, S{} + 1, masses);
@@ -175,6 +185,20 @@ void WeighNarrowBlock(const NarrowSteps& steps, size_t head_size,
                                summaries[i * summary_stride]);
       }
     }
+  });
+}
+
+void WeighNarrowBlockSuffix(const NarrowSteps& steps, size_t head_size, const NarrowQuery& query,
+                            size_t first_position, BlockVector<int32_t>& scores,
+                            BlockVector<int16_t>& relative_weights, NarrowBlockSummary& summary) {
+  CODEDLM_CHECK(first_position < kTilePositions);
+  BlockVector<int16_t> masks = {};
+  std::ranges::fill(std::span(masks).subspan(first_position), -1);
+  RunWithVectorWidth([&]<size_t kBytes>(VectorWidth<kBytes>) {
+    BlockWeigher<kBytes> weigher(steps, head_size);
+    weigher.RepeatPosition(first_position, scores);
+    weigher.template ComputeWeights<true>(weigher.ScaleScores(query, scores, summary), scores,
+                                          relative_weights, summary, masks.data());
   });
 }
 

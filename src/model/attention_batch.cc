@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <optional>
 
 #include "kernels/attention.h"
 #include "model/kv_checksum.h"
@@ -15,20 +16,28 @@ namespace {
 // cache at 4,000 positions.
 constexpr size_t kQueriesPerTask = 20;
 
-// Applies the optional RMSNorm, RoPE and the rotation to a query or key, and quantizes it.
-// `before_rope` may be null.
+// Applies the optional RMSNorm and `scale`, RoPE and the rotation to a query or key, and quantizes
+// it. `before_rope` may be null.
 uint8_t QuantizeRotatedHead(std::span<int32_t> head, const ScaledVector& norm, uint32_t epsilon,
                             std::span<const int32_t> rope_factors, std::span<int8_t> output,
-                            int32_t* before_rope = nullptr) {
+                            int32_t* before_rope = nullptr,
+                            std::optional<kernels::Scale> scale = std::nullopt) {
   alignas(64) std::array<int64_t, kernels::kMaxHeadSize> wide_storage;
   alignas(64) std::array<int32_t, kernels::kMaxHeadSize> narrow_storage;
   const std::span wide(wide_storage.data(), head.size());
   const std::span narrow(narrow_storage.data(), head.size());
   if (!norm.mantissas.empty()) {
     kernels::RescaleToWide(head, {1, -kernels::kNarrowFractionBits}, wide);
-    const kernels::Scale scale = kernels::NormalizeRms(wide, epsilon, narrow);
-    kernels::RescaleToNarrow(narrow, norm.mantissas, scale.MultiplyByPowerOfTwo(norm.exponent),
+    const kernels::Scale unit = kernels::NormalizeRms(wide, epsilon, narrow);
+    kernels::RescaleToNarrow(narrow, norm.mantissas, unit.MultiplyByPowerOfTwo(norm.exponent),
                              head);
+  }
+  if (scale) {
+    std::array<int16_t, kernels::kMaxHeadSize> ones;
+    ones.fill(1);
+    std::ranges::copy(head, narrow.begin());
+    kernels::RescaleToNarrow(narrow, std::span(ones).first(head.size()),
+                             scale->MultiplyByPowerOfTwo(-kernels::kNarrowFractionBits), head);
   }
   if (before_rope != nullptr) std::ranges::copy(head, before_rope);
   kernels::ApplyRope(head, rope_factors, wide);
@@ -49,7 +58,9 @@ AttentionBatch::AttentionBatch(const ModelConfig& config, const ModelParameters&
 void AttentionBatch::SetPositions(std::span<const uint32_t> positions) {
   const size_t row_count = positions.size();
   const size_t head_size = config_.head_size;
-  rope_factors_.resize(row_count * head_size);
+  const size_t table_count = config_.rope_table_count;
+  if (config_.arithmetic_version >= 3) positions_.assign(positions.begin(), positions.end());
+  rope_factors_.resize(row_count * table_count * head_size);
   queries_.resize(row_count * config_.GetQuerySize());
   query_steps_.resize(row_count * config_.head_count);
   cache_entries_.resize(row_count * 2 * config_.GetKeySize());
@@ -57,12 +68,17 @@ void AttentionBatch::SetPositions(std::span<const uint32_t> positions) {
   value_sums_.resize(row_count * config_.GetQuerySize());
   sum_scales_.resize(row_count * config_.head_count);
   for (size_t row = 0; row < row_count; ++row) {
-    kernels::ComputeRopeFactors(parameters_.rope_frequencies, positions[row],
-                                {&rope_factors_[row * head_size], head_size});
+    for (size_t table = 0; table < table_count; ++table) {
+      kernels::ComputeRopeFactors(
+          {&parameters_.rope_frequencies[table * head_size / 2], head_size / 2}, positions[row],
+          {&rope_factors_[(row * table_count + table) * head_size], head_size});
+    }
   }
 }
 
-void AttentionBatch::BeginLayer(const LayerParameters& layer) {
+void AttentionBatch::BeginLayer(uint32_t layer_index) {
+  layer_ = config_.GetLayerDescription(layer_index);
+  const LayerParameters& layer = parameters_.layers[layer_index];
   const bool has_bias = std::ranges::any_of(layer.separate_key_bias, std::identity());
   key_bias_ = has_bias ? layer.separate_key_bias : std::span<const int32_t>();
   plain_queries_.resize(has_bias ? queries_.size() : 0);
@@ -71,13 +87,19 @@ void AttentionBatch::BeginLayer(const LayerParameters& layer) {
 void AttentionBatch::QuantizeHeads(size_t row, const LayerParameters& layer,
                                    std::span<int32_t> qkv) {
   const size_t head_size = config_.head_size;
-  const std::span factors(&rope_factors_[row * head_size], head_size);
+  const std::span factors(
+      &rope_factors_[(row * config_.rope_table_count + layer_.rope_table) * head_size], head_size);
+  std::optional<kernels::Scale> query_scale;
+  if (layer_.query_scale_period != 0) {
+    query_scale = {layer.query_scales.mantissas[positions_[row] / layer_.query_scale_period],
+                   layer.query_scales.exponent};
+  }
   for (size_t head = 0; head < config_.head_count; ++head) {
     const size_t index = row * config_.head_count + head;
     query_steps_[index] = QuantizeRotatedHead(
         qkv.subspan(head * head_size, head_size), layer.query_norm, config_.norm_epsilon, factors,
         {&queries_[index * head_size], head_size},
-        key_bias_.empty() ? nullptr : &plain_queries_[index * head_size]);
+        key_bias_.empty() ? nullptr : &plain_queries_[index * head_size], query_scale);
   }
   const std::span keys = qkv.subspan(config_.GetQuerySize());
   const std::span values = keys.subspan(config_.GetKeySize());
@@ -186,7 +208,8 @@ void AttentionBatch::RunTask(const AttentionTask& task) {
        .key_bias = key_bias_,
        .rope_frequencies = parameters_.rope_frequencies,
        .plain_queries =
-           key_bias_.empty() ? nullptr : &plain_queries_[first_head * config_.head_size]});
+           key_bias_.empty() ? nullptr : &plain_queries_[first_head * config_.head_size],
+       .layer = layer_});
 }
 
 void AttentionBatch::AddValueSums(size_t first_row, std::span<const int32_t> sums) {

@@ -24,8 +24,8 @@ class AttentionBatch {
 
   // Starts a pass whose row r is at positions[r].
   void SetPositions(std::span<const uint32_t> positions);
-  // Precedes the layer's QuantizeHeads. `layer` must outlive the layer's attention.
-  void BeginLayer(const LayerParameters& layer);
+  // Precedes the layer's QuantizeHeads.
+  void BeginLayer(uint32_t layer_index);
   // Quantizes a row's queries, keys and values from the narrow QKV output, which it overwrites.
   void QuantizeHeads(size_t row, const LayerParameters& layer, std::span<int32_t> qkv);
   std::span<const int8_t> GetQueries(size_t first_row, size_t row_count) const;
@@ -42,7 +42,10 @@ class AttentionBatch {
   void ComputeOutput(size_t row, std::span<int64_t> output) const;
 
   // What SetPositions, QuantizeHeads and Attend have written, in that order.
-  ByteView ViewRopeFactors() const { return ViewBytes(rope_factors_); }
+  void ListPositionMemory(std::vector<ByteView>& ranges) const {
+    ranges.push_back(ViewBytes(rope_factors_));
+    if (!positions_.empty()) ranges.push_back(ViewBytes(positions_));
+  }
   void ListHeadMemory(std::vector<ByteView>& ranges) const {
     ranges.insert(ranges.end(), {ViewBytes(queries_), query_steps_, ViewBytes(cache_entries_),
                                  cache_steps_, ViewBytes(plain_queries_)});
@@ -63,7 +66,9 @@ class AttentionBatch {
   ThreadPool& pool_;
   KvLayout layout_;
 
-  Buffer<int32_t> rope_factors_;            // [row][head_size]
+  LayerDescription layer_;
+  std::vector<uint32_t> positions_;         // [row] in arithmetic version 3, otherwise empty.
+  Buffer<int32_t> rope_factors_;            // [row][RoPE table][head_size]
   Buffer<int8_t> queries_;                  // [row][head][head_size]
   Bytes query_steps_;                       // [row][head]
   Buffer<int8_t> cache_entries_;            // [row][KV head][key, value][head_size]

@@ -62,6 +62,12 @@ class AttentionSequence {
     }
   }
 
+  void SetAttentionWindow(uint32_t window) {
+    config_.layer_descriptions = {{.attention_window = window}};
+    parameters_.layers.resize(1);
+    batch_.BeginLayer(0);
+  }
+
   // Returns the wide outputs of the positions [begin, end).
   std::vector<int64_t> AttendChunk(uint32_t begin, uint32_t end, const ChunkOptions& options = {}) {
     StartChunk(begin, end);
@@ -259,6 +265,46 @@ TEST_F(NarrowCacheTest, RemoteBlocksHaveNoEffect) {
       EXPECT_THAT(sequence_.TakeDamagedBlocks(), testing::IsEmpty());
     }
   }
+}
+
+TEST_F(NarrowCacheTest, WindowDoesNotDependOnChunksRemoteBlocksOrTheInstructionSet) {
+  const kernels::InstructionSet initial_instruction_set = kernels::GetInstructionSet();
+  const std::vector instruction_sets = kernels::GetSupportedInstructionSets();
+  SplitMix64 random(5);
+  for (size_t trial = 0; trial < 24; ++trial) {
+    const auto window = static_cast<uint32_t>(1 + random.DrawBelow(330));
+    SCOPED_TRACE(window);
+    sequence_.SetAttentionWindow(window);
+    const std::vector expected = sequence_.AttendChunks(1);
+    EXPECT_EQ(SelectRows(expected, 0, window), SelectRows(expected_, 0, window));
+    EXPECT_NE(expected, expected_);
+
+    kernels::SelectInstructionSet(instruction_sets[trial % instruction_sets.size()]);
+    AttentionSequence sequence(true, 0xff);
+    sequence.SetAttentionWindow(window);
+    EXPECT_EQ(sequence.AttendChunks(static_cast<uint32_t>(2 + random.DrawBelow(200))), expected);
+    ChunkOptions options = {.splits_kv_heads = trial % 2 == 0};
+    for (size_t block = 0; block < 4; ++block) {
+      if (random.DrawBelow(3) != 0) options.remote_blocks.push_back(block);
+    }
+    EXPECT_EQ(sequence.AttendChunk(260, 330, options), SelectRows(expected, 260, 330));
+    EXPECT_THAT(sequence.TakeDamagedBlocks(), testing::IsEmpty());
+  }
+  kernels::SelectInstructionSet(initial_instruction_set);
+}
+
+TEST_F(NarrowCacheTest, WindowReadsAndVerifiesOnlyItsOwnBlocks) {
+  sequence_.SetAttentionWindow(150);  // That of position 330 starts in block 2.
+  const std::vector expected = sequence_.AttendChunk(330, 331);
+  for (const size_t block : {0, 1}) {
+    std::ranges::fill(sequence_.GetSealedLayer(block).values, -128);
+    std::ranges::fill(sequence_.GetSealedLayer(block).scales, 255);
+  }
+  EXPECT_EQ(sequence_.AttendChunk(330, 331), expected);
+  EXPECT_THAT(sequence_.TakeDamagedBlocks(), testing::IsEmpty());
+  sequence_.GetSealedLayer(2).values[0] ^= 1;
+  sequence_.AttendChunk(330, 331);
+  EXPECT_THAT(sequence_.TakeDamagedBlocks(), testing::ElementsAre(2));
 }
 
 TEST_F(NarrowCacheTest, SplittingByKvHeadsHasNoEffectInEitherForm) {

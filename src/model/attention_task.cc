@@ -18,11 +18,14 @@ namespace {
 struct BlockList {
   void Clear() {
     views.clear();
+    first_positions.clear();
     key_tiles.clear();
     value_tiles.clear();
   }
-  void AddBlock(const KvLayout& layout, const KvLayerView& view, size_t kv_head) {
+  void AddBlock(const KvLayout& layout, const KvLayerView& view, size_t block_index,
+                size_t kv_head) {
     views.push_back(view);
+    first_positions.push_back(block_index * kBlockPositions);
     if (view.values == nullptr) return;
     key_tiles.push_back(view.values + layout.GetKeyTileOffset(kv_head));
     value_tiles.push_back(view.values + layout.GetValueTileOffset(kv_head));
@@ -32,9 +35,26 @@ struct BlockList {
   }
 
   std::vector<KvLayerView> views;
+  std::vector<size_t> first_positions;
   std::vector<const int8_t*> key_tiles;  // [resident block]
   std::vector<const int8_t*> value_tiles;
   std::vector<uint64_t> tile_checksums;  // [full resident block], or empty without checks.
+};
+
+// The 8-bit positions within one query's attention window.
+struct WindowPositions {
+  // Consecutive elements of AttentionScratch's arrays by position.
+  struct Range {
+    size_t offset;
+    size_t size;
+  };
+
+  std::vector<Range> ranges;
+  // The concatenation of the ranges.
+  Bytes key_steps;
+  Bytes value_steps;
+  Buffer<int32_t> scores;
+  Buffer<uint16_t> weights;
 };
 
 // Memory that one thread reuses for all its tasks.
@@ -47,6 +67,7 @@ struct AttentionScratch {
   Buffer<int32_t> scores;    // [query][position]
   Buffer<uint16_t> weights;  // [query][position]
   Buffer<int32_t> sums;      // [query][head_size]
+  WindowPositions window;
 
   BlockList narrow_blocks;
   Buffer<kernels::NarrowQuery> narrow_queries;             // [query]
@@ -73,7 +94,7 @@ KvLayerView ViewNarrowedLayer(const KvLayerView& block) {
 }
 
 // One task. It reads the 8-bit keys, the narrow keys, the 8-bit values and the narrow values, and
-// each tile's product prefetches the next tile.
+// each tile's product prefetches the next tile. It skips the blocks before its first row's window.
 class HeadAttention {
  public:
   HeadAttention(const ModelConfig& config, const AttentionTask& task, const AttentionHeads& heads,
@@ -115,16 +136,29 @@ class HeadAttention {
   // Returns how many 8-bit positions the task's `row` attends to.
   size_t CountBytePositions(size_t row) const {
     return request_.first_position + task_.row_offset + row + 1 -
-           GetNarrowCount() * kBlockPositions;
+           (skipped_block_count_ + GetNarrowCount()) * kBlockPositions;
+  }
+  size_t GetWindowStart(size_t query) const {
+    if (heads_.layer.attention_window == 0) return 0;
+    return heads_.layer.GetWindowStart(
+        static_cast<uint32_t>(request_.first_position + task_.row_offset + query / group_size_));
+  }
+  // Returns how many positions of a listed block precede the query's window.
+  size_t CountMaskedPositions(size_t query, const BlockList& blocks, size_t block) const {
+    const size_t first = blocks.first_positions[block];
+    return std::clamp(GetWindowStart(query), first, first + kBlockPositions) - first;
   }
   // Returns how many positions of the rows' own block the last row attends to.
   size_t CountOwnPositions() const {
     return (request_.first_position + task_.row_offset + task_.row_count - 1) % kBlockPositions + 1;
   }
-  // Returns the index of a query's first remote score or weight. Those of 8-bit blocks come first.
+  // Returns the index of a query's first remote score or weight after those of the skipped blocks.
+  // Those of 8-bit blocks come first.
   size_t GetRemoteOffset(size_t query) const {
-    return GetHeadIndex(query) * (scratch_.byte_blocks.CountRemotePositions() +
-                                  scratch_.narrow_blocks.CountRemotePositions());
+    return skipped_remote_count_ +
+           GetHeadIndex(query) *
+               (skipped_remote_count_ + scratch_.byte_blocks.CountRemotePositions() +
+                scratch_.narrow_blocks.CountRemotePositions());
   }
 
   // The next task is usually that of the next KV head.
@@ -137,14 +171,19 @@ class HeadAttention {
     const size_t own_index = (request_.first_position + task_.row_offset) / kBlockPositions;
     scratch_.byte_blocks.Clear();
     scratch_.narrow_blocks.Clear();
-    for (size_t index = 0; index <= own_index; ++index) {
+    skipped_block_count_ = GetWindowStart(0) / kBlockPositions;
+    for (const KvLayerView& block : request_.blocks.first(skipped_block_count_)) {
+      if (block.values == nullptr) skipped_remote_count_ += kBlockPositions;
+    }
+    for (size_t index = skipped_block_count_; index <= own_index; ++index) {
       const KvLayerView& block = request_.blocks[index];
       if (index == own_index || !byte_layout_.GetSealedLayout(index).IsNarrow()) {
-        scratch_.byte_blocks.AddBlock(byte_layout_, block, task_.kv_head);
+        scratch_.byte_blocks.AddBlock(byte_layout_, block, index, task_.kv_head);
       } else if (index < request_.first_position / kBlockPositions) {
-        scratch_.narrow_blocks.AddBlock(narrow_layout_, block, task_.kv_head);
+        scratch_.narrow_blocks.AddBlock(narrow_layout_, block, index, task_.kv_head);
       } else {
-        scratch_.narrow_blocks.AddBlock(narrow_layout_, ViewNarrowedLayer(block), task_.kv_head);
+        scratch_.narrow_blocks.AddBlock(narrow_layout_, ViewNarrowedLayer(block), index,
+                                        task_.kv_head);
       }
     }
     BlockList& blocks = scratch_.byte_blocks;
@@ -254,6 +293,10 @@ class HeadAttention {
                                          scratch_.narrow_queries, scratch_.block_scores);
         ++tile;
       }
+      if (CountMaskedPositions(query_count_ - 1, blocks, block) > 0) {
+        WeighMaskedBlock(steps, block);
+        continue;
+      }
       for (size_t query = 0; query < scratch_.block_bias_logits.size(); ++query) {
         ComputeBiasLogits(query, 1 + block, scratch_.block_bias_logits[query].data());
       }
@@ -261,6 +304,33 @@ class HeadAttention {
                                 GetRelativeWeights(block), &scratch_.summaries[block],
                                 blocks.views.size(), scratch_.block_bias_logits);
     }
+  }
+
+  // For a narrow block with positions before the window of some query.
+  void WeighMaskedBlock(const kernels::NarrowSteps& steps, size_t block) {
+    for (size_t query = 0; query < query_count_; ++query) {
+      const size_t masked_count = CountMaskedPositions(query, scratch_.narrow_blocks, block);
+      kernels::NarrowBlockSummary& summary = scratch_.summaries[query * GetNarrowCount() + block];
+      kernels::BlockVector<int16_t>& weights = GetRelativeWeights(block)[query];
+      if (masked_count == kBlockPositions) {
+        summary = {};
+        weights = {};
+        continue;
+      }
+      kernels::WeighNarrowBlockSuffix(steps, head_size_, scratch_.narrow_queries[query],
+                                      masked_count, scratch_.block_scores[query], weights, summary);
+    }
+  }
+
+  // Returns those of the narrow blocks in the query's window. The windows of a task start within
+  // kBlockPositions of each other, so only the first listed block can be outside of one.
+  std::span<kernels::NarrowBlockSummary> GetSummaries(size_t query) const {
+    const std::span summaries =
+        std::span(scratch_.summaries).subspan(query * GetNarrowCount(), GetNarrowCount());
+    const bool is_first_masked =
+        !summaries.empty() &&
+        CountMaskedPositions(query, scratch_.narrow_blocks, 0) == kBlockPositions;
+    return summaries.subspan(is_first_masked ? 1 : 0);
   }
 
   std::span<kernels::BlockVector<int16_t>> GetRelativeWeights(size_t block) const {
@@ -283,18 +353,56 @@ class HeadAttention {
     const std::span weights(&scratch_.weights[query * stride], stride);
     std::copy_n(request_.remote_scores.data() + GetRemoteOffset(query), remote_count,
                 scores.data());
-    heads_.sum_scales[GetHeadIndex(query)] = kernels::ComputeAttentionWeights(
-        {.scores = scores,
-         .key_steps = scratch_.key_steps,
-         .value_steps = scratch_.value_steps,
-         .query_step = heads_.query_steps[GetHeadIndex(query)],
-         .position_count = CountBytePositions(query / group_size_),
-         .narrow_blocks =
-             std::span(scratch_.summaries).subspan(query * GetNarrowCount(), GetNarrowCount()),
-         .bias_logits = ComputeByteBiasLogits(query)},
-        weights);
-    std::copy_n(weights.data(), remote_count,
-                request_.remote_weights.data() + GetRemoteOffset(query));
+    const kernels::AttentionRow row = {.scores = scores,
+                                       .key_steps = scratch_.key_steps,
+                                       .value_steps = scratch_.value_steps,
+                                       .query_step = heads_.query_steps[GetHeadIndex(query)],
+                                       .position_count = CountBytePositions(query / group_size_),
+                                       .narrow_blocks = GetSummaries(query),
+                                       .bias_logits = ComputeByteBiasLogits(query)};
+    heads_.sum_scales[GetHeadIndex(query)] =
+        CountMaskedPositions(query, scratch_.byte_blocks, 0) == 0
+            ? kernels::ComputeAttentionWeights(row, weights)
+            : ComputeWindowWeights(query, row, weights);
+    uint16_t* remote_weights = request_.remote_weights.data() + GetRemoteOffset(query);
+    std::fill(remote_weights - skipped_remote_count_, remote_weights, 0);
+    std::copy_n(weights.data(), remote_count, remote_weights);
+  }
+
+  // ComputeAttentionWeights for the positions of `row` that are in the query's window.
+  kernels::Scale ComputeWindowWeights(size_t query, kernels::AttentionRow row,
+                                      std::span<uint16_t> weights) {
+    const BlockList& blocks = scratch_.byte_blocks;
+    WindowPositions& window = scratch_.window;
+    window.ranges.clear();
+    size_t remote_offset = 0;
+    size_t resident_offset = blocks.CountRemotePositions();
+    for (size_t block = 0; block < blocks.views.size(); ++block) {
+      size_t& offset = blocks.views[block].values == nullptr ? remote_offset : resident_offset;
+      const size_t begin = offset + CountMaskedPositions(query, blocks, block);
+      offset += kBlockPositions;
+      window.ranges.push_back({begin, std::min(offset, row.position_count) - begin});
+    }
+    const auto gather_ranges = [&](const auto& source, auto& destination) {
+      destination.clear();
+      for (const auto [offset, size] : window.ranges) {
+        destination.insert(destination.end(), source.data() + offset,
+                           source.data() + offset + size);
+      }
+      return std::span(destination);
+    };
+    row.scores = gather_ranges(row.scores, window.scores);
+    row.key_steps = gather_ranges(row.key_steps, window.key_steps);
+    row.value_steps = gather_ranges(row.value_steps, window.value_steps);
+    row.position_count = row.scores.size();
+    window.weights.resize(row.position_count);
+    const kernels::Scale scale = kernels::ComputeAttentionWeights(row, window.weights);
+    std::ranges::fill(weights, 0);
+    const uint16_t* next_weight = window.weights.data();
+    for (const auto [offset, size] : window.ranges) {
+      std::copy_n(std::exchange(next_weight, next_weight + size), size, weights.data() + offset);
+    }
+    return scale;
   }
 
   void SumByteValues() {
@@ -361,6 +469,8 @@ class HeadAttention {
   const size_t head_size_;
   const size_t group_size_;
   const size_t query_count_;
+  size_t skipped_block_count_ = 0;
+  size_t skipped_remote_count_ = 0;  // Positions of the skipped blocks that are remote.
 };
 
 }  // namespace

@@ -38,6 +38,7 @@ struct AttentionHeads {
   std::span<const int32_t> key_bias;
   std::span<const uint64_t> rope_frequencies;
   const int32_t* plain_queries;  // [row][head][head_size]
+  LayerDescription layer;        // It has no attention window if there is a key bias.
 };
 
 // Writes the task's part of the outputs and of the remote weights. The value sums lack p V over the

@@ -67,7 +67,7 @@ DownInputQuantizer::RotatedBlock DownInputQuantizer::RotateBlock(
   kernels::RescaleToNarrow(gate, row_scales_.subspan(first_column, size), product_scale_, first);
   kernels::RescaleToNarrow(up, row_scales_.subspan(output_.size() + first_column, size),
                            product_scale_, second);
-  kernels::ApplyGatedUnit(first, second, wide);
+  (config_.has_gelu ? kernels::ApplyGeluGatedUnit : kernels::ApplyGatedUnit)(first, second, wide);
   const int shift = kernels::RotateVector(wide, first, second);
   return {first, shift, output_.subspan(first_column, size)};
 }

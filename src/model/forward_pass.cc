@@ -91,6 +91,7 @@ class ForwardPass::Graph {
   void BeginLinear(uint32_t matrix_index);
   void QuantizeInput(size_t input_row, kernels::Scale unit, Scratch& scratch);
   void QuantizeResidual(size_t input_row, Scratch& scratch);
+  void AddNormalizedBranch(uint32_t matrix_index, size_t input_row, Scratch& scratch);
   void CompleteRow(uint32_t matrix_index, size_t input_row, std::span<const int32_t> result,
                    Scratch& scratch);
 
@@ -185,6 +186,20 @@ void ForwardPass::Graph::QuantizeResidual(size_t input_row, Scratch& scratch) {
   QuantizeInput(input_row, scale.MultiplyByPowerOfTwo(norm->exponent), scratch);
 }
 
+// Adds the output of `matrix_index`, which is in scratch.wide, to the residual through its norm.
+void ForwardPass::Graph::AddNormalizedBranch(uint32_t matrix_index, size_t input_row,
+                                             Scratch& scratch) {
+  const LayerParameters& layer = parameters_.layers[matrix_index / ModelConfig::kMatricesPerLayer];
+  const ScaledVector& norm = config_.GetMatrixKind(matrix_index) == MatrixKind::kDown
+                                 ? layer.feed_forward_output_norm
+                                 : layer.attention_output_norm;
+  const std::span normalized(scratch.narrow.data(), config_.hidden_size);
+  const kernels::Scale scale = kernels::NormalizeRms({scratch.wide.data(), config_.hidden_size},
+                                                     config_.norm_epsilon, normalized);
+  kernels::AddRescaledToWide(normalized, norm.mantissas, scale.MultiplyByPowerOfTwo(norm.exponent),
+                             GetResidual(input_row));
+}
+
 // Consumes one row of the result of `matrix_index`; the next linear stage has already begun.
 void ForwardPass::Graph::CompleteRow(uint32_t matrix_index, size_t input_row,
                                      std::span<const int32_t> result, Scratch& scratch) {
@@ -205,7 +220,14 @@ void ForwardPass::Graph::CompleteRow(uint32_t matrix_index, size_t input_row,
       break;
     case MatrixKind::kAttentionOutput:
     case MatrixKind::kDown:
-      kernels::AddRescaledToWide(result, row_scales.mantissas, scale, GetResidual(input_row));
+      if (config_.has_output_norms) {
+        const std::span branch(scratch.wide.data(), result.size());
+        std::ranges::fill(branch, 0);
+        kernels::AddRescaledToWide(result, row_scales.mantissas, scale, branch);
+        AddNormalizedBranch(matrix_index, input_row, scratch);
+      } else {
+        kernels::AddRescaledToWide(result, row_scales.mantissas, scale, GetResidual(input_row));
+      }
       QuantizeResidual(input_row, scratch);
       break;
     case MatrixKind::kLanguageModelHead:
@@ -224,7 +246,7 @@ void ForwardPass::Graph::CompleteLinear(std::span<const int32_t> result, size_t 
   const MatrixKind kind = config_.GetMatrixKind(matrix_index);
   if (kind == MatrixKind::kQueryKeyValue) {
     stage_ = Stage::kAttention;
-    attention_.BeginLayer(parameters_.layers[GetLayer()]);
+    attention_.BeginLayer(GetLayer());
   } else if (kind == MatrixKind::kLanguageModelHead) {
     stage_ = Stage::kDone;
   } else {
@@ -389,7 +411,7 @@ bool ForwardPass::UpdatesResidual() const {
 
 void ForwardPass::ListStageMemory(std::vector<ByteView>& ranges) const {
   if (GetStage() == Stage::kDone) return;
-  ranges.push_back(graph_->attention_.ViewRopeFactors());
+  graph_->attention_.ListPositionMemory(ranges);
   if (GetStage() == Stage::kLinear) {
     ranges.push_back(ViewBytes(graph_->input_scales_));
     if (graph_->IsInLinearStage(MatrixKind::kGateUp))

@@ -4,11 +4,13 @@
 
 #include <functional>
 
+#include "base/random.h"
 #include "kernels/instruction_set.h"
 #include "kernels/matrix_multiply.h"
 #include "model/default_precision.h"
 #include "model/kv_checksum.h"
 #include "model/model_fixture.h"
+#include "model/presets.h"
 #include "sampling/sampler.h"
 
 namespace codedlm::model {
@@ -138,6 +140,16 @@ class ForwardPassTest : public ModelFixture {
     return {kIrregularConfig, kBlockCount, fill_byte};
   }
 
+  // Has 8-bit blocks only, as Cache does. Layer 0 has the attention window `window`.
+  static ModelConfig MakeWindowedConfig(uint32_t window) {
+    ModelConfig config = kIrregularConfig;
+    SetArithmeticVersion(3, config, 32);
+    SetPresetLayerDescriptions(config);
+    config.has_narrow_cache = false;
+    config.layer_descriptions[0].attention_window = window;
+    return config;
+  }
+
   const Model model_ = CreateModel(kIrregularConfig);
   const std::vector<TokenId> tokens_ = DrawTokens(200);
   Driver driver_{model_, GetPool()};
@@ -198,6 +210,42 @@ TEST_F(ForwardPassTest, SeparateKeyBiasDoesNotDependOnChunksOrRemoteBlocks) {
   for (const std::vector<size_t>& blocks : {std::vector<size_t>{}, {1}, {0, 2}}) {
     driver.SetRemoteBlocks(blocks);
     EXPECT_EQ(driver.ComputeLogits(tokens_, 195, cache_), expected);
+  }
+}
+
+TEST_F(ForwardPassTest, AttentionWindowsDoNotDependOnChunksOrRemoteBlocks) {
+  SplitMix64 random(3);
+  for (int trial = 0; trial < 12; ++trial) {
+    ModelConfig config = MakeWindowedConfig(static_cast<uint32_t>(1 + random.DrawBelow(210)));
+    config.layer_descriptions[1].attention_window = static_cast<uint32_t>(1 + random.DrawBelow(70));
+    Driver driver(CreateModel(config), GetPool());
+    const Logits expected = driver.ComputeLogits(tokens_, 0, cache_);
+    std::vector<size_t> blocks;
+    for (size_t block = 0; block < 3; ++block) {
+      if (random.DrawBelow(3) != 0) blocks.push_back(block);
+    }
+    driver.SetRemoteBlocks(blocks);
+    const auto begin = static_cast<uint32_t>(192 + random.DrawBelow(8));
+    EXPECT_EQ(driver.ComputeLogits(tokens_, begin, cache_), expected) << trial;
+  }
+}
+
+TEST_F(ForwardPassTest, ExactlyTheTokensInTheAttentionWindowsHaveAnEffect) {
+  for (const uint32_t window : {2, 9, 64, 65, 137}) {
+    // Layer 1 attends only to its own position.
+    ModelConfig config = MakeWindowedConfig(window);
+    config.layer_descriptions[1].attention_window = 1;
+    Driver driver(CreateModel(config), GetPool());
+    const Logits expected = driver.ComputeLogits(tokens_, 0, cache_);
+    std::vector<TokenId> tokens = tokens_;
+    const size_t start = tokens.size() - window;
+    std::fill_n(tokens.begin(), start, 0);
+    EXPECT_EQ(driver.ComputeLogits(tokens, 0, cache_), expected) << window;
+    bool has_effect = false;
+    for (tokens[start] = 0; tokens[start] < 20 && !has_effect; ++tokens[start]) {
+      has_effect = driver.ComputeLogits(tokens, 0, cache_) != expected;
+    }
+    EXPECT_TRUE(has_effect) << window;
   }
 }
 

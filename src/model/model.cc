@@ -136,7 +136,8 @@ Status Model::VerifyParameters(uint64_t epoch, DamageCounter* damage) const {
 
 uint64_t Model::ComputeMemoryBytes(const ModelConfig& config) {
   uint64_t mantissa_count =
-      config.vocabulary_size + (2 * uint64_t{config.layer_count} + 1) * config.hidden_size;
+      config.vocabulary_size +
+      ((config.has_output_norms ? 4 : 2) * uint64_t{config.layer_count} + 1) * config.hidden_size;
   for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {
     mantissa_count += config.GetMatrixShape(index).row_count;
   }

@@ -34,7 +34,7 @@ constexpr const char* kVersionKey = "arithmetic_version";
 
 // Release 0.4.0 ignores unknown keys. Version 2 lacks the key feed_forward_size, so that release
 // refuses it instead of computing version 1.
-constexpr std::array<IntegerField, 12> kIntegerFields = {{
+constexpr std::array<IntegerField, 13> kIntegerFields = {{
     {"layer_count", &ModelConfig::layer_count, 1, ModelConfig::kMaxLayerCount, 1},
     {"hidden_size", &ModelConfig::hidden_size, 2, kernels::kMaxMatrixColumns, 2},
     {"head_count", &ModelConfig::head_count, 1, 256, 1},
@@ -50,6 +50,7 @@ constexpr std::array<IntegerField, 12> kIntegerFields = {{
     {"context_length", &ModelConfig::context_length, 2, ModelConfig::kMaxContextLength, 1},
     {"weight_bits", &ModelConfig::weight_bits, 4, 8, 1},
     {"norm_epsilon", &ModelConfig::norm_epsilon, 0, UINT32_MAX, 1},
+    {"rope_table_count", &ModelConfig::rope_table_count, 1, ModelConfig::kMaxRopeTableCount, 1, 3},
 }};
 
 struct BooleanField {
@@ -58,10 +59,12 @@ struct BooleanField {
   uint32_t first_version = 1;
 };
 
-constexpr std::array<BooleanField, 3> kBooleanFields = {{
+constexpr std::array<BooleanField, 5> kBooleanFields = {{
     {"has_qkv_bias", &ModelConfig::has_qkv_bias},
     {"has_qk_norm", &ModelConfig::has_qk_norm},
     {"has_narrow_cache", &ModelConfig::has_narrow_cache, 2},
+    {"has_gelu", &ModelConfig::has_gelu, 3},
+    {"has_output_norms", &ModelConfig::has_output_norms, 3},
 }};
 
 struct PrecisionField {
@@ -74,6 +77,17 @@ struct PrecisionField {
 constexpr std::array<PrecisionField, 2> kPrecisionFields = {{
     {"matrix_weight_bits", &MatrixPrecision::weight_bits, 5, 8},
     {"matrix_input_limits", &MatrixPrecision::input_limit, 1, 127},
+}};
+
+struct LayerField {
+  const char* name;
+  uint32_t LayerDescription::*member;
+};
+
+constexpr std::array<LayerField, 3> kLayerFields = {{
+    {"layer_rope_tables", &LayerDescription::rope_table},
+    {"layer_attention_windows", &LayerDescription::attention_window},
+    {"layer_query_scale_periods", &LayerDescription::query_scale_period},
 }};
 
 Status MakeFieldError(std::string_view name, std::string_view expected_type) {
@@ -99,6 +113,39 @@ Status ValidateArithmeticVersion(const ModelConfig& config) {
   if (config.arithmetic_version == 1 && config.has_narrow_cache) {
     return MakeError(StatusCode::kInvalidArgument,
                      "has_narrow_cache requires arithmetic_version 2");
+  }
+  return {};
+}
+
+Status ValidateLayerDescriptions(const ModelConfig& config) {
+  if (config.arithmetic_version < 3) {
+    if (config.layer_descriptions.empty() && config.rope_table_count == 1 && !config.has_gelu &&
+        !config.has_output_norms) {
+      return {};
+    }
+    return MakeError(StatusCode::kInvalidArgument,
+                     "layer descriptions, rope_table_count, has_gelu and has_output_norms require "
+                     "arithmetic_version 3");
+  }
+  if (config.has_qkv_bias) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "has_qkv_bias is true; arithmetic_version 3 requires false");
+  }
+  if (config.layer_descriptions.size() != config.layer_count) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "layer_rope_tables has {} elements; layer_count is {}",
+                     config.layer_descriptions.size(), config.layer_count);
+  }
+  for (const LayerField& field : kLayerFields) {
+    const uint32_t maximum = field.member == &LayerDescription::rope_table
+                                 ? config.rope_table_count - 1
+                                 : ModelConfig::kMaxContextLength;
+    for (uint32_t layer = 0; layer < config.layer_count; ++layer) {
+      const uint32_t value = config.layer_descriptions[layer].*field.member;
+      if (value <= maximum) continue;
+      return MakeError(StatusCode::kInvalidArgument, "{}[{}] is {}, outside the range 0 to {}",
+                       field.name, layer, value, maximum);
+    }
   }
   return {};
 }
@@ -157,6 +204,22 @@ Result<std::vector<MatrixPrecision>> ParsePrecisions(const nlohmann::json& objec
     }
   }
   return precisions;
+}
+
+Status ParseLayerDescriptions(const nlohmann::json& object, ModelConfig& config) {
+  if (config.arithmetic_version != 3) return {};
+  for (const LayerField& field : kLayerFields) {
+    const auto values = object.find(field.name);
+    if (values == object.end() || !values->is_array() || values->size() != config.layer_count ||
+        !std::all_of(values->begin(), values->end(), IsUnsigned32)) {
+      return MakeFieldError(field.name, "an array of layer_count 32-bit unsigned integers");
+    }
+    config.layer_descriptions.resize(config.layer_count);
+    for (uint32_t layer = 0; layer < config.layer_count; ++layer) {
+      config.layer_descriptions[layer].*field.member = (*values)[layer].get<uint32_t>();
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -227,6 +290,7 @@ Status ValidateModelConfig(const ModelConfig& config) {
                      "head_count is {}, which is not a multiple of kv_head_count {}",
                      config.head_count, config.kv_head_count);
   }
+  CODEDLM_RETURN_IF_ERROR(ValidateLayerDescriptions(config));
   return ValidatePrecisions(config);
 }
 
@@ -243,6 +307,9 @@ std::string SerializeModelConfig(const ModelConfig& config) {
     for (const PrecisionField& field : kPrecisionFields) {
       object[field.name].push_back(precision.*field.member);
     }
+  }
+  for (const LayerDescription& layer : config.layer_descriptions) {
+    for (const LayerField& field : kLayerFields) object[field.name].push_back(layer.*field.member);
   }
   return object.dump();
 }
@@ -268,6 +335,7 @@ Result<ModelConfig> ParseModelConfig(std::string_view text) {
     config.*field.member = value->get<bool>();
   }
   CODEDLM_ASSIGN_OR_RETURN(config.matrix_precisions, ParsePrecisions(object));
+  CODEDLM_RETURN_IF_ERROR(ParseLayerDescriptions(object, config));
   CODEDLM_RETURN_IF_ERROR(ValidateModelConfig(config).AddContext("model configuration"));
   return config;
 }

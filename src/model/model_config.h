@@ -35,13 +35,32 @@ struct InputBlock {
   bool operator==(const InputBlock&) const = default;
 };
 
-inline constexpr uint32_t kLatestArithmeticVersion = 2;
+// How one layer attends. The default is a layer of arithmetic versions 1 and 2.
+struct LayerDescription {
+  // Below ModelConfig::rope_table_count. A layer without RoPE has a table of zeros.
+  uint32_t rope_table = 0;
+  // A query attends to this many positions, which end with its own. 0 means all.
+  uint32_t attention_window = 0;
+  // Positions per element of LayerParameters::query_scales. 0 means that queries are not scaled.
+  uint32_t query_scale_period = 0;
+  bool operator==(const LayerDescription&) const = default;
+
+  uint32_t GetWindowStart(uint32_t position) const {
+    return attention_window == 0 || position < attention_window ? 0
+                                                                : position + 1 - attention_window;
+  }
+};
+
+// Only a model that needs layer descriptions has the latest version.
+inline constexpr uint32_t kDefaultArithmeticVersion = 2;
+inline constexpr uint32_t kLatestArithmeticVersion = 3;
 
 // The dimensions of a Llama-style transformer.
 struct ModelConfig {
   static constexpr uint32_t kMatricesPerLayer = 4;
   static constexpr uint32_t kMaxLayerCount = 256;
   static constexpr uint32_t kMaxContextLength = 1U << 17;
+  static constexpr uint32_t kMaxRopeTableCount = 4;
   static constexpr int kNormEpsilonFractionBits = 40;
 
   uint32_t layer_count = 0;
@@ -58,11 +77,17 @@ struct ModelConfig {
   bool has_qk_norm = false;
   // [matrix] if weight_bits is 5, and otherwise empty. Read it through GetMatrixPrecision.
   std::vector<MatrixPrecision> matrix_precisions;
-  // 1 or 2, as docs/reference/arithmetic.md defines them.
+  // 1 to 3, as docs/reference/arithmetic.md defines them.
   uint32_t arithmetic_version = 1;
   uint32_t feed_forward_block_size = 0;  // 0 in version 1, and otherwise a multiple of 32.
   // Whether full cache blocks after the first have 5-bit keys and 4-bit values. Not in version 1.
   bool has_narrow_cache = false;
+  // The following members differ from their defaults only in version 3.
+  uint32_t rope_table_count = 1;
+  bool has_gelu = false;          // The gated unit has GELU instead of SiLU.
+  bool has_output_norms = false;  // Each branch's output is normalized before it is added.
+  std::vector<LayerDescription>
+      layer_descriptions;  // [layer]. Read it through GetLayerDescription.
 
   bool operator==(const ModelConfig&) const = default;
 
@@ -74,12 +99,21 @@ struct ModelConfig {
     return column / head_size / GetHeadsPerKvHead() * head_size + column % head_size;
   }
 
+  LayerDescription GetLayerDescription(uint32_t layer) const {
+    return layer_descriptions.empty() ? LayerDescription() : layer_descriptions[layer];
+  }
+  // Returns the size of LayerParameters::query_scales.
+  uint32_t GetQueryScaleCount(uint32_t layer) const {
+    const uint32_t period = GetLayerDescription(layer).query_scale_period;
+    return period == 0 ? 0 : (context_length - 1) / period + 1;
+  }
+
   // Matrix kMatricesPerLayer * layer + kind belongs to `layer`; the last matrix is the LM head.
   uint32_t GetMatrixCount() const { return kMatricesPerLayer * layer_count + 1; }
   MatrixKind GetMatrixKind(uint32_t matrix_index) const;
   MatrixShape GetMatrixShape(uint32_t matrix_index) const;
 
-  // Returns 1, except for a down matrix of version 2 whose input limit is at most 63.
+  // Returns 1, except for a down matrix after version 1 whose input limit is at most 63.
   uint32_t GetInputBlockCount(uint32_t matrix_index) const;
   // Each block has feed_forward_block_size columns, and the last one also takes the remainder.
   InputBlock GetInputBlock(uint32_t matrix_index, uint32_t block_index) const;

@@ -21,12 +21,16 @@ struct LayerParameters {
   // [KV head][head_size] in units of 2^-16 with has_qkv_bias in version 2, otherwise empty. It adds
   // to the attention logits directly, and not to the stored keys.
   std::vector<int32_t> separate_key_bias;
+  // Both are [hidden_size] with has_output_norms, otherwise empty.
+  ScaledVector attention_output_norm;
+  ScaledVector feed_forward_output_norm;
+  ScaledVector query_scales;  // [ModelConfig::GetQueryScaleCount]
 };
 
 // The small tensors of a model. docs/reference/arithmetic.md defines their use.
 struct ModelParameters {
   ScaledVector embedding_scales;  // [vocabulary_size]
-  // [head_size / 2]: the rotation per position, in units of 2^-64 turns.
+  // [rope_table_count][head_size / 2]: the rotation per position, in units of 2^-64 turns.
   std::vector<uint64_t> rope_frequencies;
   std::vector<LayerParameters> layers;
   ScaledVector final_norm;               // [hidden_size]

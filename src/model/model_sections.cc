@@ -16,7 +16,8 @@ Status VisitParameters(const ModelConfig& config, Parameters& parameters, const 
     if (status.IsOk()) status = visit(name, count, tensor);
   };
   visit_tensor("embedding_scales", config.vocabulary_size, parameters.embedding_scales);
-  visit_tensor("rope_frequencies", config.head_size / 2, parameters.rope_frequencies);
+  visit_tensor("rope_frequencies", config.rope_table_count * config.head_size / 2,
+               parameters.rope_frequencies);
   visit_tensor("final_norm", config.hidden_size, parameters.final_norm);
   for (uint32_t index = 0; index < config.layer_count; ++index) {
     auto& layer = parameters.layers[index];
@@ -32,6 +33,15 @@ Status VisitParameters(const ModelConfig& config, Parameters& parameters, const 
     }
     if (config.has_qkv_bias && config.arithmetic_version >= 2) {
       visit_tensor(prefix + "separate_key_bias", config.GetKeySize(), layer.separate_key_bias);
+    }
+    if (config.has_output_norms) {
+      visit_tensor(prefix + "attention_output_norm", config.hidden_size,
+                   layer.attention_output_norm);
+      visit_tensor(prefix + "feed_forward_output_norm", config.hidden_size,
+                   layer.feed_forward_output_norm);
+    }
+    if (const uint32_t count = config.GetQueryScaleCount(index); count > 0) {
+      visit_tensor(prefix + "query_scales", count, layer.query_scales);
     }
   }
   for (uint32_t index = 0; index < config.GetMatrixCount(); ++index) {

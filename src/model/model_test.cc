@@ -5,6 +5,7 @@
 #include "model/default_precision.h"
 #include "model/model_fixture.h"
 #include "model/model_sections.h"
+#include "model/presets.h"
 
 namespace codedlm::model {
 namespace {
@@ -225,6 +226,28 @@ TEST_F(ModelTest, InvalidPrecisionNamesTheMatrix) {
   EXPECT_THAT(get_error(), HasSubstr("weight_bits is 6"));
 }
 
+TEST_F(ModelTest, LayerDescriptionsAreSerializedAndValidated) {
+  ModelConfig config = *GetPresetConfig("tiny", 5, 3);
+  const auto get_error = [&] {
+    return ParseModelConfig(SerializeModelConfig(config)).GetStatus().GetMessage();
+  };
+  config.layer_count = ModelConfig::kMaxLayerCount;
+  SetDefaultPrecision(5, config);
+  config.layer_descriptions.assign(config.layer_count, {2, 131072, 131072});
+  EXPECT_EQ(*ParseModelConfig(SerializeModelConfig(config)), config);
+  EXPECT_THAT(SerializeModelConfig(config), ::testing::Not(HasSubstr("\"feed_forward_size\"")));
+  config.layer_descriptions[7].attention_window = 131073;
+  EXPECT_THAT(get_error(), HasSubstr("layer_attention_windows[7] is 131073"));
+  config.layer_descriptions[1].rope_table = 3;
+  EXPECT_THAT(get_error(), HasSubstr("layer_rope_tables[1] is 3"));
+  config.has_qkv_bias = true;
+  EXPECT_THAT(get_error(), HasSubstr("has_qkv_bias is true"));
+  config.layer_descriptions.pop_back();
+  EXPECT_THAT(get_error(), HasSubstr("layer_rope_tables is missing or not an array"));
+  config.arithmetic_version = 2;
+  EXPECT_THAT(ValidateModelConfig(config).GetMessage(), HasSubstr("require arithmetic_version 3"));
+}
+
 TEST_F(ModelTest, InvalidConfigurationNamesTheField) {
   const auto get_error = [](uint32_t ModelConfig::*field, uint32_t value) {
     ModelConfig config = kIrregularConfig;
@@ -235,7 +258,7 @@ TEST_F(ModelTest, InvalidConfigurationNamesTheField) {
   EXPECT_THAT(get_error(&ModelConfig::kv_head_count, 4), HasSubstr("kv_head_count 4"));
   EXPECT_THAT(get_error(&ModelConfig::head_size, 40), HasSubstr("head_size is 40"));
   EXPECT_THAT(get_error(&ModelConfig::hidden_size, 65538), HasSubstr("hidden_size is 65538"));
-  EXPECT_THAT(get_error(&ModelConfig::arithmetic_version, 3), HasSubstr("arithmetic_version is 3"));
+  EXPECT_THAT(get_error(&ModelConfig::arithmetic_version, 4), HasSubstr("arithmetic_version is 4"));
   EXPECT_THAT(get_error(&ModelConfig::arithmetic_version, 2),
               HasSubstr("feed_forward_block_size is 0"));
   EXPECT_THAT(ParseModelConfig("{}").GetStatus().GetMessage(), HasSubstr("layer_count"));

@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <vector>
 
@@ -112,6 +113,11 @@ LayerParameters DrawLayerParameters(const ModelConfig& config, SplitMix64& rando
     layer.query_norm = DrawScaledVector({{config.head_size, GetQueryGain(config)}}, random);
     layer.key_norm = DrawScaledVector({{config.head_size, 1}}, random);
   }
+  if (config.has_output_norms) {
+    layer.attention_output_norm =
+        DrawScaledVector({{config.hidden_size, kAttentionOutputGain}}, random);
+    layer.feed_forward_output_norm = DrawScaledVector({{config.hidden_size, kDownGain}}, random);
+  }
   if (config.has_qkv_bias) {
     for (uint32_t row = 0; row < config.GetMatrixShape(0).row_count; ++row) {
       const int32_t limit = row < config.GetQuerySize() ? 1 << 8 : 1 << 14;
@@ -139,11 +145,18 @@ ModelParameters DrawParameters(const ModelConfig& config, uint64_t seed) {
   ModelParameters parameters;
   parameters.embedding_scales = DrawScaledVector(
       {{config.vocabulary_size, 1 / WeightDistribution::MakeUniform().GetDeviation()}}, random);
-  parameters.rope_frequencies = MakeRopeFrequencies(config.head_size);
+  for (uint32_t table = 0; table < config.rope_table_count; ++table) {
+    for (const uint64_t frequency : MakeRopeFrequencies(config.head_size)) {
+      parameters.rope_frequencies.push_back(table < 2 ? frequency >> (3 * table) : 0);
+    }
+  }
   for (uint32_t layer = 0; layer < config.layer_count; ++layer) {
     parameters.layers.push_back(DrawLayerParameters(config, random));
     if (config.has_qkv_bias && config.arithmetic_version >= 2) {
       parameters.layers.back().separate_key_bias = DrawSeparateKeyBias(config, layer, random);
+    }
+    if (const uint32_t count = config.GetQueryScaleCount(layer); count > 0) {
+      parameters.layers.back().query_scales = DrawScaledVector({{count, 1}}, random);
     }
   }
   parameters.final_norm = DrawScaledVector({{config.hidden_size, 1}}, random);
@@ -238,7 +251,24 @@ Result<ModelConfig> GetPresetConfig(std::string_view name, uint32_t weight_bits,
   CODEDLM_ASSIGN_OR_RETURN(ModelConfig config, GetPresetShape(name));
   SetArithmeticVersion(arithmetic_version, config, config.feed_forward_block_size);
   SetDefaultPrecision(weight_bits, config);
+  SetPresetLayerDescriptions(config);
   return config;
+}
+
+void SetPresetLayerDescriptions(ModelConfig& config) {
+  if (config.arithmetic_version != 3) return;
+  constexpr std::array<LayerDescription, 4> kPattern = {
+      {{.attention_window = 100},
+       {.rope_table = 1, .query_scale_period = 50},
+       {.rope_table = 2, .attention_window = 300},
+       {.attention_window = 20}}};
+  config.rope_table_count = 3;
+  config.has_gelu = config.has_output_norms = true;
+  config.has_qkv_bias = false;
+  config.layer_descriptions.clear();
+  for (uint32_t layer = 0; layer < config.layer_count; ++layer) {
+    config.layer_descriptions.push_back(kPattern[layer % kPattern.size()]);
+  }
 }
 
 Status GenerateModel(std::string_view name, const ModelConfig& config, uint64_t seed,

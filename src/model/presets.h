@@ -12,7 +12,11 @@ namespace codedlm::model {
 
 // `name` is "tiny", "small", "13b" or "14b", and `weight_bits` is 4, 5 or 8.
 Result<ModelConfig> GetPresetConfig(std::string_view name, uint32_t weight_bits = 4,
-                                    uint32_t arithmetic_version = kLatestArithmeticVersion);
+                                    uint32_t arithmetic_version = kDefaultArithmeticVersion);
+
+// If `config` has arithmetic version 3, gives it every feature of that version, for its layer
+// count.
+void SetPresetLayerDescriptions(ModelConfig& config);
 
 // Writes a model with random weights and an empty text bundle to `directory`, which is created if
 // necessary. The bytes depend only on `name`, `config` and `seed`. Tests may pass any valid

@@ -58,6 +58,29 @@ def assert_implementations_agree(model_directory, prompt_length, settings=SAMPLI
     return {tuple(response["token_ids"]) for response in responses}
 
 
+def draw_layer_descriptions(generator, seed):
+    """Returns the keys of version 3. Consecutive seeds cover the windows at a block's edges."""
+    windows = [1, 63, 64, 65, 128, 129, 0, 2]
+    return {
+        "has_qkv_bias": False,
+        "has_gelu": seed % 4 != 3,
+        "has_output_norms": seed % 3 != 2,
+        "rope_table_count": 3,
+        "layer_rope_tables": generator.permutation(3)[:2].tolist(),
+        "layer_attention_windows": [windows[seed % 8], int(generator.integers(3, 200))],
+        "layer_query_scale_periods": generator.choice([0, 1, 37, 64], 2, replace=False).tolist(),
+    }
+
+
+def list_described_vectors(config):
+    """Yields the name and the size of each scaled vector that version 3 adds."""
+    for layer, period in enumerate(config.get("layer_query_scale_periods", [])):
+        if period != 0:
+            yield f"layer.{layer}.query_scales", -(-config["context_length"] // period)
+        for branch in ("attention", "feed_forward") if config["has_output_norms"] else ():
+            yield f"layer.{layer}.{branch}_output_norm", config["hidden_size"]
+
+
 def write_random_model(directory, seed, weight_bits, has_extras, exponent_spread, version):
     """Writes a model with irregular shapes. Scales are off by up to 2^`exponent_spread`."""
     generator = np.random.default_rng(seed)
@@ -76,8 +99,10 @@ def write_random_model(directory, seed, weight_bits, has_extras, exponent_spread
         "has_qk_norm": has_extras,
     }
 
-    if version == 2:
-        config["arithmetic_version"] = 2
+    if version == 3:
+        config |= draw_layer_descriptions(generator, seed)
+    if version >= 2:
+        config["arithmetic_version"] = version
         config["has_narrow_cache"] = weight_bits != 8
         config["feed_forward_total_size"] = config.pop("feed_forward_size")
         # With 96, the last block has more rotation passes than the others.
@@ -94,7 +119,9 @@ def write_random_model(directory, seed, weight_bits, has_extras, exponent_spread
     sections = {
         "embeddings": generator.integers(-128, 128, (301, 90), np.int8).tobytes(),
         "embedding_scales": make_scaled_vector(301, -21),
-        "rope_frequencies": generator.integers(0, 2**64, 24, np.uint64).tobytes(),
+        "rope_frequencies": generator.integers(
+            0, 2**64, 72 if version == 3 else 24, np.uint64
+        ).tobytes(),
         "final_norm": make_scaled_vector(90, -14),
         "text_bundle": b"",
     }
@@ -104,6 +131,7 @@ def write_random_model(directory, seed, weight_bits, has_extras, exponent_spread
         if has_extras:
             for name in ("query_norm", "key_norm"):
                 sections[f"layer.{layer}.{name}"] = make_scaled_vector(48, -16)
+        if config["has_qkv_bias"]:
             bias_limit = 2 ** min(16 + exponent_spread, 31)
             bias = generator.integers(-bias_limit, bias_limit, 480, np.int32)
             sections[f"layer.{layer}.qkv_bias"] = bias.tobytes()
@@ -112,6 +140,8 @@ def write_random_model(directory, seed, weight_bits, has_extras, exponent_spread
                 is_used = generator.random(96) < np.repeat([0.9 - layer, 0.1], 48)
                 bias = generator.integers(-bias_limit, bias_limit, 96, np.int32) * is_used
                 sections[f"layer.{layer}.separate_key_bias"] = bias.tobytes()
+    for name, size in list_described_vectors(config):
+        sections[name] = make_scaled_vector(size, -14)
     shapes = [(480, 90), (90, 288), (2060, 90), (90, 1030)] * 2 + [(301, 90)]
     weight_limit = 2 ** (weight_bits - 1)
     for index, shape in enumerate(shapes):
@@ -136,6 +166,14 @@ def test_tiny_preset_at_5_bits(tmp_path):
         *("--narrow-cache", "--output", tmp_path),
     )
     assert len(assert_implementations_agree(tmp_path, prompt_length=330)) >= 4
+
+
+def test_tiny_preset_of_version_3(tmp_path):
+    run_command(
+        *(get_binary_path(), "model", "generate", "--preset", "tiny"),
+        *("--arithmetic-version", "3", "--output", tmp_path),
+    )
+    assert len(assert_implementations_agree(tmp_path, prompt_length=400)) >= 4
 
 
 def test_version_2_has_a_narrow_cache_by_default(tmp_path):
@@ -200,3 +238,10 @@ def test_irregular_shapes(tmp_path, weight_bits, has_extras, version):
 def test_scales_that_saturate_or_vanish(tmp_path, seed, exponent_spread, version, weight_bits):
     write_random_model(tmp_path, seed, weight_bits, seed % 2 == 1, exponent_spread, version)
     assert_implementations_agree(tmp_path, prompt_length=20 if version == 1 else 200)
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize(("weight_bits", "exponent_spread"), [(5, 0), (8, 0), (4, 20)])
+def test_random_layer_descriptions(tmp_path, seed, weight_bits, exponent_spread):
+    write_random_model(tmp_path, seed, weight_bits, seed % 2 == 1, exponent_spread, version=3)
+    assert_implementations_agree(tmp_path, prompt_length=270, settings=[(1, 1)])

@@ -43,6 +43,15 @@ class WeighedBlock(NamedTuple):
     values: NarrowTile
 
 
+def drop_positions(block: NarrowBlock, count: int) -> NarrowBlock:
+    """Returns `block` without its first `count` positions."""
+    keys, values = (
+        NarrowTile(tile.digits[count:], tile.scales[count:], tile.exponent)
+        for tile in (block.keys, block.values)
+    )
+    return NarrowBlock(block.mean_key, keys, values)
+
+
 def stack_heads(heads: list[Head]) -> Heads:
     return Heads(np.array([head.values for head in heads]), np.array([head.code for head in heads]))
 
@@ -136,7 +145,8 @@ def sum_values(logits: Vector, values: Heads, blocks: list[WeighedBlock]) -> Vec
 class HeadCache:
     """The keys and values of one KV head of one layer."""
 
-    def __init__(self, is_narrow: bool) -> None:
+    def __init__(self, is_narrow: bool, window: int) -> None:
+        self._window = window
         self._is_narrow = is_narrow
         self._keys: list[Head] = []  # Those of 8 bits.
         self._values: list[Head] = []
@@ -152,6 +162,8 @@ class HeadCache:
 
     def attend(self, query: Head, bias_logits: Vector | None) -> Vector:
         """For a query at the last position."""
+        if self._window != 0:
+            return self._attend_to_window(query)
         logits = compute_logits(query, stack_heads(self._keys))
         block_biases: list[Vector | None] = [None] * len(self._blocks)
         if bias_logits is not None:
@@ -162,3 +174,19 @@ class HeadCache:
             weigh_block(query, *pair) for pair in zip(self._blocks, block_biases, strict=True)
         ]
         return sum_values(logits, stack_heads(self._values), blocks)
+
+    def _attend_to_window(self, query: Head) -> Vector:
+        narrow_count = BLOCK_LENGTH * len(self._blocks)
+        start = len(self._keys) + narrow_count - self._window
+        indexes = [
+            index
+            for index in range(len(self._keys))
+            if index + (0 if index < BLOCK_LENGTH else narrow_count) >= start
+        ]
+        blocks = [
+            weigh_block(query, drop_positions(block, max(start - BLOCK_LENGTH * index, 0)), None)
+            for index, block in enumerate(self._blocks, 1)
+            if start < BLOCK_LENGTH * (index + 1)
+        ]
+        logits = compute_logits(query, stack_heads([self._keys[index] for index in indexes]))
+        return sum_values(logits, stack_heads([self._values[index] for index in indexes]), blocks)

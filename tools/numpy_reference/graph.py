@@ -1,6 +1,5 @@
 """The transformer graph of docs/reference/arithmetic.md, one token at a time."""
 
-from collections import defaultdict
 from pathlib import Path
 
 import numpy as np
@@ -21,16 +20,23 @@ class Sequence:
         self._matrices = [self._file.read_matrix(index) for index in range(matrix_count)]
         self._version = self._config.get("arithmetic_version", 1)
         self._input_limits = self._config.get("matrix_input_limits", [127] * matrix_count)
-        if self._version == 2 and self._config["weight_bits"] == 4:
+        if self._version >= 2 and self._config["weight_bits"] == 4:
             self._input_limits[3::4] = [55] * self._config["layer_count"]
         embeddings = self._file.read_integers("embeddings", "i1")
         self._embeddings = embeddings.reshape(self._config["vocabulary_size"], -1)
         frequencies = np.frombuffer(self._file.read_section("rope_frequencies"), "<u8")
-        self._rope_frequencies: list[int] = frequencies.tolist()
-        # By layer and KV head.
-        self._caches: dict[tuple[int, int], HeadCache] = defaultdict(
-            lambda: HeadCache(self._config.get("has_narrow_cache", False))
-        )
+        tables = frequencies.reshape(self._config.get("rope_table_count", 1), -1).tolist()
+        zeros = [0] * self._config["layer_count"]
+        self._rope_frequencies: list[list[int]] = [  # By layer.
+            tables[index] for index in self._config.get("layer_rope_tables", zeros)
+        ]
+        self._query_scale_periods = self._config.get("layer_query_scale_periods", zeros)
+        is_narrow = self._config.get("has_narrow_cache", False)
+        self._caches = {
+            (layer, kv_head): HeadCache(is_narrow, window)
+            for layer, window in enumerate(self._config.get("layer_attention_windows", zeros))
+            for kv_head in range(self._config["kv_head_count"])
+        }
         self._position = 0
 
     def append_token(self, token: int) -> Vector:
@@ -48,7 +54,7 @@ class Sequence:
             residual = self._add_to_residual(4 * layer + 1, residual, self._attend(layer, qkv))
             norm_name = f"layer.{layer}.feed_forward_norm"
             gate, up = np.split(self._project_residual(4 * layer + 2, residual, norm_name), 2)
-            activations = operations.gated_unit(gate, up)
+            activations = operations.gated_unit(gate, up, self._config.get("has_gelu", False))
             residual = self._add_to_residual(4 * layer + 3, residual, activations)
         self._position += 1
         return self._project_residual(4 * layer_count, residual, "final_norm")
@@ -70,12 +76,19 @@ class Sequence:
 
     def _add_to_residual(self, index: int, residual: Vector, activations: Vector) -> Vector:
         limit = self._input_limits[index]
-        if self._version == 2 and index % 4 == 3:
+        if self._version >= 2 and index % 4 == 3:
             block_size = self._config["feed_forward_block_size"]
             values, scale = operations.quantize_down_input(activations, limit, block_size)
         else:
             values, scale = operations.quantize_input(activations, WIDE_UNIT, limit)
         branch = self._apply_matrix(index, values, scale, 32, WIDE_LIMIT_BITS)
+        if self._config.get("has_output_norms", False):
+            name = "feed_forward" if index % 4 == 3 else "attention"
+            weights = self._file.read_scaled_vector(f"layer.{index // 4}.{name}_output_norm")
+            normalized, scale = operations.normalize(branch, self._config["norm_epsilon"])
+            products = normalized * weights.mantissas * scale.mantissa
+            exponent = weights.exponent + scale.exponent + 32
+            branch = operations.rescale(products, exponent, WIDE_LIMIT_BITS)
         return operations.clamp(residual + branch, WIDE_LIMIT_BITS)
 
     def _normalize_head(self, head: Vector, norm_name: str) -> Vector:
@@ -87,8 +100,16 @@ class Sequence:
         exponent = weights.exponent + scale.exponent + 16
         return operations.rescale(products, exponent, NARROW_LIMIT_BITS)
 
-    def _quantize_query_or_key(self, head: Vector) -> Head:
-        turned = operations.rope(head, self._rope_frequencies, self._position)
+    def _scale_query(self, layer: int, head: Vector) -> Vector:
+        period = self._query_scale_periods[layer]
+        if period == 0:
+            return head
+        scales = self._file.read_scaled_vector(f"layer.{layer}.query_scales")
+        products = head * scales.mantissas[self._position // period]
+        return operations.rescale(products, scales.exponent, NARROW_LIMIT_BITS)
+
+    def _quantize_query_or_key(self, layer: int, head: Vector) -> Head:
+        turned = operations.rope(head, self._rope_frequencies[layer], self._position)
         rotated, shift = operations.rotate(turned)
         return Head(*operations.quantize_head(rotated, shift - 32))
 
@@ -99,7 +120,7 @@ class Sequence:
         bias = biases.reshape(-1, len(query))[kv_head]
         if not bias.any():
             return None
-        return operations.bias_logits(query, bias, self._rope_frequencies, self._position)
+        return operations.bias_logits(query, bias, self._rope_frequencies[layer], self._position)
 
     def _attend(self, layer: int, qkv: Vector) -> Vector:
         head_count, kv_head_count = self._config["head_count"], self._config["kv_head_count"]
@@ -110,9 +131,10 @@ class Sequence:
             cache = self._caches[layer, kv_head]
             key = self._normalize_head(keys[kv_head], f"layer.{layer}.key_norm")
             value = Head(*operations.quantize_head(values[kv_head], -16))
-            cache.append_position(self._quantize_query_or_key(key), value)
+            cache.append_position(self._quantize_query_or_key(layer, key), value)
             for head in group:
                 query = self._normalize_head(head, f"layer.{layer}.query_norm")
                 bias_logits = self._compute_bias_logits(layer, kv_head, query)
-                outputs.append(cache.attend(self._quantize_query_or_key(query), bias_logits))
+                quantized = self._quantize_query_or_key(layer, self._scale_query(layer, query))
+                outputs.append(cache.attend(quantized, bias_logits))
         return np.concatenate(outputs)

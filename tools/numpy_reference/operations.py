@@ -167,8 +167,12 @@ def rope(head: Vector, frequencies: list[int], position: int) -> Vector:
     return np.concatenate([first * cosines - second * sines, first * sines + second * cosines])
 
 
-def gated_unit(gate: Vector, up: Vector) -> Vector:
-    powers = exp2(np.abs(gate)) >> 15
+def gated_unit(gate: Vector, up: Vector, has_gelu: bool) -> Vector:
+    arguments = np.abs(gate)
+    if has_gelu:
+        arguments = np.minimum(arguments, 16 << 16)
+        arguments += ((arguments * arguments >> 16) * arguments >> 16) * 141542 >> 24
+    powers = exp2(arguments) >> 15
     result = 28744 - (powers * 7332 >> 15)
     for coefficient in (51844, 63045, 65381):
         result = coefficient - (powers * result >> 15)

@@ -177,6 +177,15 @@ Scenario GenerateDiskCacheScenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario GenerateLayerDescriptionScenario(uint64_t seed) {
+  ScenarioRandom random(seed);
+  const uint64_t first_seed = random.DrawChoice<uint64_t>(
+      {0, 0, 0, kFirstAuditSeed, kFirstBitFlipSeed, kFirstAttritionSeed, kFirstDiskCacheSeed});
+  Scenario scenario = GenerateScenario(first_seed + random.DrawBelow(1'000'000'000));
+  scenario.arithmetic_version = 3;
+  return scenario;
+}
+
 void AddAudits(ScenarioRandom& random, Scenario& scenario) {
   // That profile forbids the token gaps and the recomputations of a quarantine.
   if (scenario.profile == Profile::kDeviceFaults) scenario.profile = Profile::kWithinBudget;
@@ -233,6 +242,7 @@ std::string DescribeFault(const Fault& fault) {
 }  // namespace
 
 Scenario GenerateScenario(uint64_t seed) {
+  if (seed >= kFirstLayerDescriptionSeed) return GenerateLayerDescriptionScenario(seed);
   if (seed >= kFirstDiskCacheSeed) return GenerateDiskCacheScenario(seed);
   ScenarioRandom random(seed);
   Scenario scenario{

@@ -127,7 +127,7 @@ struct Scenario {
   Profile profile = Profile::kDeviceFaults;
   coding::Code code;
   uint32_t weight_bits = 4;
-  uint32_t arithmetic_version = 1;               // Version 2 has a narrow cache.
+  uint32_t arithmetic_version = 1;               // From 2 on, with a narrow cache.
   std::optional<uint32_t> resident_block_count;  // Unlimited if empty.
   // If set, metadata and open blocks compete with the resident blocks, so sketches are trimmed.
   bool has_shared_cache_memory = false;
@@ -166,6 +166,8 @@ inline constexpr uint64_t kFirstCodeDamageSeed = 7'000'000'000;
 inline constexpr uint64_t kFirstAttritionSeed = 8'000'000'000;
 // From this seed on, a scenario is one of the above with disk caches, their faults and power cuts.
 inline constexpr uint64_t kFirstDiskCacheSeed = 20'000'000'000;
+// From this seed on, a scenario is one of the above with a model of arithmetic version 3.
+inline constexpr uint64_t kFirstLayerDescriptionSeed = 40'000'000'000;
 
 // The profile of any other seed is `seed` modulo kProfileCount.
 Scenario GenerateScenario(uint64_t seed);

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "model/default_precision.h"
+#include "model/presets.h"
 #include "testing/simulator/audit_checker.h"
 #include "testing/simulator/fault_schedule.h"
 #include "testing/simulator/simulated_client.h"
@@ -36,6 +37,7 @@ model::ModelConfig MakeModelConfig(uint32_t weight_bits, uint32_t arithmetic_ver
     config.has_narrow_cache = true;
   }
   model::SetDefaultPrecision(weight_bits, config);
+  model::SetPresetLayerDescriptions(config);
   return config;
 }
 
@@ -385,7 +387,7 @@ class Simulation {
 
 Simulator::Simulator() {
   for (const uint32_t bits : {4U, 5U, 8U}) {
-    for (const uint32_t version : {1U, 2U})
+    for (const uint32_t version : {1U, 2U, 3U})
       models_.try_emplace({bits, version}, MakeModelConfig(bits, version));
   }
 }

@@ -75,6 +75,12 @@ TEST_F(SimulatorTest, PowerCutsAndFaultyDiskCachesChangeNoToken) {
   RunSeeds(seeds, {"read metadata files", "read share files", "recomputed tokens", "wrong shares"});
 }
 
+TEST_F(SimulatorTest, AttentionWindowsSurviveAllFaults) {
+  std::vector<uint64_t> seeds(std::max<uint64_t>(kSeedsPerProfile / 2, 15));
+  std::iota(seeds.begin(), seeds.end(), kFirstLayerDescriptionSeed);
+  RunSeeds(seeds, {"resumed answers", "wrong shares"});
+}
+
 // Only one spare device is healthy. The further seeds vary the delays of the same scenario.
 TEST_F(SimulatorTest, TwoSlowDevicesAndALiarDelayNoToken) {
   Scenario scenario = GenerateScenario(151'017'498);

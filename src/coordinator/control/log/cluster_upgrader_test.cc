@@ -55,6 +55,8 @@ TEST_F(ClusterUpgraderTest, OnlyArithmeticVersion1IsInstalledBesideALegacyCoordi
   const auto status = AwaitResult<Status>(MakeInstallationCall(GetLog(0), 2));
   EXPECT_EQ(status.GetCode(), StatusCode::kInvalidArgument);
   EXPECT_THAT(status.GetMessage(), HasSubstr("needs cluster version 5"));
+  EXPECT_THAT(AwaitResult<Status>(MakeInstallationCall(GetLog(0), 3)).GetMessage(),
+              ::testing::EndsWith("complete 'codedlm upgrade' first"));
   EXPECT_EQ(GetLog(0).GetMaintenanceRecord()->next_model_digest, kNoModel);
   EXPECT_TRUE(AwaitResult<Status>(MakeInstallationCall(GetLog(0), 1)).IsOk());
   EXPECT_EQ(GetLog(0).GetMaintenanceRecord()->next_model_digest, kNewModelDigest);

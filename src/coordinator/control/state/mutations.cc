@@ -300,10 +300,12 @@ Mutation MakeMaintenanceUpdate(MaintenanceControl::RecordUpdate update) {
 Mutation MakeModelInstallation(const Digest& digest, uint32_t arithmetic_version) {
   auto plan = [=](const StationState& state, store::Transaction& transaction) -> PlanResult {
     if (arithmetic_version > 1 && state.GetClusterVersion() < kClusterVersion5) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       "a model with arithmetic version {} needs cluster version 5; complete "
-                       "'codedlm upgrade' first, or import the model with --arithmetic-version 1",
-                       arithmetic_version);
+      return MakeError(
+          StatusCode::kInvalidArgument,
+          "a model with arithmetic version {} needs cluster version 5; complete "
+          "'codedlm upgrade' first{}",
+          arithmetic_version,
+          arithmetic_version == 2 ? ", or import the model with --arithmetic-version 1" : "");
     }
     MaintenanceRecord record = state.GetMaintenance();
     record.next_model_digest = digest == record.model_digest ? kNoModel : digest;
