@@ -27,6 +27,7 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 - [import-completeness](import-completeness.md): adapters, ambiguous weights and failed conversions
 - [query-key-biases](query-key-biases.md): large biases in 8-bit queries and keys
 - [arithmetic-version-2](arithmetic-version-2.md): the blockwise down input, its compatibility, and the accuracy of the narrow cache
+- [layer-descriptions](layer-descriptions.md): arithmetic version 3, for SmolLM3, Ministral 3 and Gemma 3
 - [wavefront-accuracy](wavefront-accuracy.md): activation steps that are known before the whole row is
 - [self-check](self-check.md): a flipped bit in a coordinator's code
 - [audit](audit.md): two replays of every answer, and whom a wrong one blames

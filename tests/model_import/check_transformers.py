@@ -1,19 +1,24 @@
 """Tests that need PyTorch and the Hugging Face hub; `./test import` runs them."""
 
+import json
 from pathlib import Path
 
 import pytest
 import torch
-from huggingface_hub import snapshot_download
+from huggingface_hub import hf_hub_download, snapshot_download
 from peft import LoraConfig, get_peft_model
+from transformers import AutoConfig, AutoModelForImageTextToText, AutoTokenizer
 
+from load_tool.station import get_binary_path, run_command
 from model_import.checkpoints import (
+    BASE_CONFIG,
     CASES,
     PROMPT,
     compute_rms_difference,
     import_model,
     run_reference,
     write_checkpoint,
+    write_tokenizer,
 )
 from model_import.float_model import (
     compare_perplexity,
@@ -40,7 +45,58 @@ def test_recording_and_logits_match_transformers(tmp_path, case):
     assert compute_rms_difference(response["logits"], expected) / 65536 < TOLERANCES[8]
 
 
-@pytest.mark.parametrize("case", ["llama", "llama_dynamic_tied", "phi3", "qwen2"])
+@pytest.mark.parametrize("is_tied", [False, True])
+@pytest.mark.parametrize(("model_type", "case"), [("gemma3", "gemma3"), ("mistral3", "ministral3")])
+def test_text_model_of_a_multimodal_checkpoint_matches_transformers(
+    tmp_path, model_type, case, is_tied
+):
+    tying = {"tie_word_embeddings": is_tied}
+    vision_config = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1}
+    config = AutoConfig.for_model(
+        model_type,
+        text_config=BASE_CONFIG | CASES[case] | tying,
+        vision_config=vision_config | {"num_attention_heads": 2, "image_size": 224},
+        image_token_index=300,
+        **tying,
+    )
+    model = AutoModelForImageTextToText.from_config(config).eval()
+    text_model = load_model(write_checkpoint(tmp_path / "text", CASES[case] | tying))
+    model.model.language_model.load_state_dict(text_model.model.state_dict())
+    model.lm_head.load_state_dict(text_model.lm_head.state_dict())
+    model.save_pretrained(tmp_path / "source")
+    write_tokenizer(tmp_path / "source")
+    (response,) = run_reference(
+        import_model(tmp_path / "source", tmp_path / "output", "--weight-bits=8"),
+        [PROMPT],
+        "--logits",
+    )
+    expected = compute_logits(model, PROMPT).numpy() * 65536
+    assert compute_rms_difference(response["logits"], expected) / 65536 < TOLERANCES[8]
+
+
+def test_published_smollm3_chats_match_transformers():
+    name = "HuggingFaceTB/SmolLM3-3B"
+    for file_name in (
+        "config.json",
+        "tokenizer.json",
+        "tokenizer_config.json",
+        "chat_template.jinja",
+    ):
+        source = Path(hf_hub_download(name, file_name)).parent
+    tokenizer = AutoTokenizer.from_pretrained(source)
+    turns = [("user", "Wann säen? 🌾"), ("assistant", "\nIm Mai."), ("user", "Why 12345?")]
+    # Without /system_override the prompt has the date, which can change between the two programs.
+    for system_text in ("/system_override Be brief.", "/no_think /system_override Be brief."):
+        chat = [{"role": role, "content": text} for role, text in [("system", system_text), *turns]]
+        output = run_command(
+            *(get_binary_path(), "model", "tokenize", "--source", source),
+            input_text=json.dumps({"messages": chat}),
+        )
+        expected = tokenizer.apply_chat_template(chat, add_generation_prompt=True)
+        assert json.loads(output)["token_ids"] == expected["input_ids"]
+
+
+@pytest.mark.parametrize("case", ["llama", "llama_dynamic_tied", "phi3", "qwen2", "gemma3"])
 @pytest.mark.parametrize(
     "options",
     [

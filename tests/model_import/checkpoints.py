@@ -25,6 +25,9 @@ MISTRAL = {"model_type": "mistral", "architectures": ["MistralForCausalLM"]}
 PHI3 = {"model_type": "phi3", "architectures": ["Phi3ForCausalLM"], "pad_token_id": 0}
 QWEN2 = {"model_type": "qwen2", "architectures": ["Qwen2ForCausalLM"]}
 QWEN3 = {"model_type": "qwen3", "architectures": ["Qwen3ForCausalLM"]}
+SMOLLM3 = {"model_type": "smollm3", "architectures": ["SmolLM3ForCausalLM"], "pad_token_id": 0}
+MINISTRAL3 = {"model_type": "ministral3", "architectures": ["Ministral3ForCausalLM"]}
+GEMMA3 = {"model_type": "gemma3_text", "architectures": ["Gemma3ForCausalLM"], "head_dim": 32}
 YARN = {"rope_type": "yarn", "factor": 8.0, "original_max_position_embeddings": 32}
 LLAMA3 = YARN | {"rope_type": "llama3", "low_freq_factor": 1.0, "high_freq_factor": 4.0}
 
@@ -56,8 +59,52 @@ CASES = {
     },
     "qwen2": QWEN2 | {"rms_norm_eps": 1e-6, "sliding_window": 8, "torch_dtype": "bfloat16"},
     "qwen3": QWEN3 | {"head_dim": 48, "rope_scaling": YARN, "tie_word_embeddings": True},
+    "smollm3": SMOLLM3 | {"num_hidden_layers": 4, "tie_word_embeddings": True},
+    "smollm3_window": SMOLLM3
+    | {"no_rope_layers": [0, 1], "use_sliding_window": True, "sliding_window": 9}
+    | {"rope_scaling": YARN, "tie_word_embeddings": False},
+    "ministral3": MINISTRAL3
+    | {
+        "head_dim": 64,
+        "rope_parameters": YARN
+        | {"rope_theta": 1e6, "mscale": 1.0, "mscale_all_dim": 1.0, "llama_4_scaling_beta": 0.25},
+    },
+    "ministral3_window": MINISTRAL3
+    | {
+        "head_dim": 16,
+        "intermediate_size": 128,
+        "sliding_window": 30,
+        "rope_parameters": YARN
+        | {"rope_theta": 1e3, "mscale": 0.5, "mscale_all_dim": 2.0, "llama_4_scaling_beta": 0.1},
+    },
+    "gemma3": GEMMA3
+    | {"num_hidden_layers": 3, "sliding_window": 20, "sliding_window_pattern": 3}
+    | {"query_pre_attn_scalar": 20, "rope_local_base_freq": 100, "tie_word_embeddings": True}
+    | {"rope_scaling": {"rope_type": "linear", "factor": 8.0}},
+    "gemma3_layer_types": GEMMA3
+    | {
+        "layer_types": ["full_attention", "sliding_attention"],
+        "sliding_window": 65,
+        "query_pre_attn_scalar": 48,
+        "tie_word_embeddings": False,
+        "rope_parameters": {
+            "full_attention": YARN | {"rope_theta": 5e4},
+            "sliding_attention": {"rope_type": "default", "rope_theta": 500},
+        },
+    },
 }
 PROMPT = np.random.RandomState(0).randint(0, 300, 100).tolist()
+
+
+def convert_to_gemma_norms(tensors, layer_count, draw_gains):
+    """Adds the norms of the branches' outputs, and stores each norm's weights less 1."""
+    for index in range(layer_count):
+        for name in ("post_attention", "pre_feedforward", "post_feedforward"):
+            gain = 0.5 if name.startswith("post") else 1
+            tensors[f"model.layers.{index}.{name}_layernorm.weight"] = gain * draw_gains()
+    for name, value in tensors.items():
+        if name.endswith("norm.weight"):
+            value -= 1
 
 
 def draw_tensors(config):
@@ -94,7 +141,7 @@ def draw_tensors(config):
             layer[f"self_attn.{name}_proj.weight"] = draw_matrix(size, hidden)
             if config["model_type"] == "qwen2":
                 layer[f"self_attn.{name}_proj.bias"] = random.randn(size)
-            if config["model_type"] == "qwen3" and name != "v":
+            if config["model_type"] in ("qwen3", "gemma3_text") and name != "v":
                 layer[f"self_attn.{name}_norm.weight"] = draw_gains(head_size)
         if config["model_type"] == "phi3":
             layer["self_attn.qkv_proj.weight"] = np.vstack(
@@ -104,6 +151,8 @@ def draw_tensors(config):
                 [layer.pop(f"mlp.{name}_proj.weight") for name in ("gate", "up")]
             )
         tensors |= {f"model.layers.{index}.{name}": value for name, value in layer.items()}
+    if config["model_type"] == "gemma3_text":
+        convert_to_gemma_norms(tensors, config["num_hidden_layers"], lambda: draw_gains(hidden))
     return {name: value.astype(np.float32) for name, value in tensors.items()}
 
 

@@ -57,6 +57,36 @@ class TensorSelector {
   Status status_;
 };
 
+// Returns the factors by which the norm multiplies.
+std::vector<float> TakeNorm(const SourceConfig& source, const std::string& module, uint32_t size,
+                            TensorSelector& selector) {
+  std::vector<float> weights = selector.TakeVector(module + ".weight", size);
+  if (source.has_gemma_layers) {
+    for (float& weight : weights) weight += 1;
+  }
+  return weights;
+}
+
+// Drops the vision model's tensors, and names the others as in a checkpoint of the text model.
+Result<SourceTensors> SelectTextTensors(SourceTensors tensors) {
+  SourceTensors selected;
+  for (auto& [name, tensor] : tensors) {
+    const std::string inner_name = name.substr(name.starts_with("model.") ? 6 : 0);
+    if (inner_name.starts_with("vision_tower.") || inner_name.starts_with("multi_modal_projector."))
+      continue;
+    std::string text_name = name;
+    if (constexpr std::string_view kPrefix = "language_model."; inner_name.starts_with(kPrefix)) {
+      text_name = inner_name.substr(kPrefix.size());
+      if (name != inner_name && !text_name.starts_with("model.")) text_name.insert(0, "model.");
+    }
+    if (!selected.emplace(text_name, std::move(tensor)).second) {
+      return MakeError(StatusCode::kInvalidArgument, "tensor {} is stored under two names",
+                       AbbreviateJson(text_name));
+    }
+  }
+  return selected;
+}
+
 SourceLayer TakeLayer(const SourceConfig& source, uint32_t index, TensorSelector& selector) {
   const ModelConfig& config = source.model;
   const auto take_matrix = [&](std::string_view name, uint64_t row_count, uint64_t column_count) {
@@ -66,11 +96,21 @@ SourceLayer TakeLayer(const SourceConfig& source, uint32_t index, TensorSelector
   const auto take_vector = [&](std::string_view name, uint32_t size) {
     return selector.TakeVector(fmt::format("model.layers.{}.{}", index, name), size);
   };
+  const auto take_norm = [&](std::string_view name, uint32_t size) {
+    return TakeNorm(source, fmt::format("model.layers.{}.{}", index, name), size, selector);
+  };
   SourceLayer layer = {
+      .index = index,
       .output = take_matrix("self_attn.o_proj", config.hidden_size, config.GetQuerySize()),
       .down = take_matrix("mlp.down_proj", config.hidden_size, config.feed_forward_size),
-      .attention_norm = take_vector("input_layernorm.weight", config.hidden_size),
-      .feed_forward_norm = take_vector("post_attention_layernorm.weight", config.hidden_size)};
+      .attention_norm = take_norm("input_layernorm", config.hidden_size),
+      .feed_forward_norm = take_norm(
+          source.has_gemma_layers ? "pre_feedforward_layernorm" : "post_attention_layernorm",
+          config.hidden_size)};
+  if (source.has_gemma_layers) {
+    layer.attention_output_norm = take_norm("post_attention_layernorm", config.hidden_size);
+    layer.feed_forward_output_norm = take_norm("post_feedforward_layernorm", config.hidden_size);
+  }
   const uint64_t query_size = config.GetQuerySize();
   const uint64_t key_size = config.GetKeySize();
   const uint64_t gate_size = config.feed_forward_size;
@@ -92,8 +132,8 @@ SourceLayer TakeLayer(const SourceConfig& source, uint32_t index, TensorSelector
     layer.up = take_matrix("mlp.up_proj", gate_size, config.hidden_size);
   }
   if (config.has_qk_norm) {
-    layer.query_norm = take_vector("self_attn.q_norm.weight", config.head_size);
-    layer.key_norm = take_vector("self_attn.k_norm.weight", config.head_size);
+    layer.query_norm = take_norm("self_attn.q_norm", config.head_size);
+    layer.key_norm = take_norm("self_attn.k_norm", config.head_size);
   }
   if (config.has_qkv_bias) {
     layer.query_bias = take_vector("self_attn.q_proj.bias", config.GetQuerySize());
@@ -109,6 +149,15 @@ Result<Checkpoint> OpenCheckpoint(const std::filesystem::path& directory, const 
                                   const SourceConfig& config) {
   CODEDLM_ASSIGN_OR_RETURN(SourceTensors tensors, OpenSourceTensors(directory, files.base_names));
   CODEDLM_RETURN_IF_ERROR(CheckPytorchCopy(directory, "pytorch_model", tensors));
+  if (config.is_multimodal) {
+    if (files.has_adapter) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "{}: an adapter of a model with a vision part is not supported; merge it "
+                       "with PEFT's merge_and_unload",
+                       directory.string());
+    }
+    CODEDLM_ASSIGN_OR_RETURN(tensors, SelectTextTensors(std::move(tensors)));
+  }
   if (files.has_adapter) {
     CODEDLM_RETURN_IF_ERROR(ApplyLoraAdapter(directory, config.has_tied_embeddings, tensors));
   }
@@ -121,7 +170,7 @@ Result<Checkpoint> OpenCheckpoint(const std::filesystem::path& directory, const 
       config.has_tied_embeddings && !selector.HasTensor(kLanguageModelHeadName)
           ? checkpoint.embeddings
           : selector.TakeTensor(kLanguageModelHeadName, embedding_shape);
-  checkpoint.final_norm = selector.TakeVector("model.norm.weight", model.hidden_size);
+  checkpoint.final_norm = TakeNorm(config, "model.norm", model.hidden_size, selector);
   for (uint32_t index = 0; index < model.layer_count; ++index) {
     checkpoint.layers.push_back(TakeLayer(config, index, selector));
   }

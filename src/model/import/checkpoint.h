@@ -15,8 +15,10 @@ inline constexpr const char* kLanguageModelHeadName = "lm_head.weight";
 
 // Vectors that the configuration does not have are empty.
 struct SourceLayer {
+  uint32_t index = 0;
   SourceTensor query, key, value, output, gate, up, down;
   std::vector<float> attention_norm, feed_forward_norm, query_norm, key_norm;
+  std::vector<float> attention_output_norm, feed_forward_output_norm;
   std::vector<float> query_bias, key_bias, value_bias;
 };
 

@@ -25,7 +25,7 @@ void AddActivations(const Activations& addends, Activations& sums) {
 class FloatReference {
  public:
   FloatReference(const SourceConfig& config, size_t token_count, ThreadPool& pool)
-      : model_(config.model), rope_(config.rope), token_count_(token_count), pool_(pool) {}
+      : config_(config), model_(config.model), token_count_(token_count), pool_(pool) {}
 
   Status RunLayer(const SourceLayer& layer, Activations& hidden) const {
     Activations input = NormalizeRows(hidden, layer.attention_norm);
@@ -38,17 +38,20 @@ class FloatReference {
       queries = NormalizeRows(queries, layer.query_norm);
       keys = NormalizeRows(keys, layer.key_norm);
     }
-    ApplyRope(queries);
-    ApplyRope(keys);
-    CODEDLM_ASSIGN_OR_RETURN(Activations output,
-                             ApplyLinear(layer.output, ComputeAttention(queries, keys, values)));
+    ApplyRope(config_.GetRope(layer.index), queries);
+    ApplyRope(config_.GetRope(layer.index), keys);
+    CODEDLM_ASSIGN_OR_RETURN(
+        Activations output,
+        ApplyLinear(layer.output, ComputeAttention(layer.index, queries, keys, values)));
+    if (model_.has_output_norms) output = NormalizeRows(output, layer.attention_output_norm);
     AddActivations(output, hidden);
 
     input = NormalizeRows(hidden, layer.feed_forward_norm);
     CODEDLM_ASSIGN_OR_RETURN(const Activations gates, ApplyLinear(layer.gate, input));
     CODEDLM_ASSIGN_OR_RETURN(Activations products, ApplyLinear(layer.up, input));
-    for (size_t i = 0; i < gates.size(); ++i) products[i] *= gates[i] / (1 + std::exp(-gates[i]));
+    for (size_t i = 0; i < gates.size(); ++i) products[i] *= ComputeActivation(gates[i]);
     CODEDLM_ASSIGN_OR_RETURN(output, ApplyLinear(layer.down, products));
+    if (model_.has_output_norms) output = NormalizeRows(output, layer.feed_forward_output_norm);
     AddActivations(output, hidden);
     return {};
   }
@@ -86,14 +89,21 @@ class FloatReference {
   }
 
  private:
-  void ApplyRope(Activations& heads) const {
+  float ComputeActivation(float gate) const {
+    if (!model_.has_gelu) return gate / (1 + std::exp(-gate));
+    const float argument =
+        std::sqrt(2 / std::numbers::pi_v<float>) * (gate + 0.044715F * gate * gate * gate);
+    return gate * (1 + std::tanh(argument)) / 2;
+  }
+
+  void ApplyRope(const RopeSettings& rope, Activations& heads) const {
     const size_t pair_count = model_.head_size / 2;
     const size_t row_size = heads.size() / token_count_;
     for (size_t token = 0; token < token_count_; ++token) {
       for (size_t pair = 0; pair < pair_count; ++pair) {
-        const double turns = std::ldexp(static_cast<double>(rope_.frequencies[pair] * token), -64);
-        const double cosine = std::cos(2 * std::numbers::pi * turns) * rope_.attention_factor;
-        const double sine = std::sin(2 * std::numbers::pi * turns) * rope_.attention_factor;
+        const double turns = std::ldexp(static_cast<double>(rope.frequencies[pair] * token), -64);
+        const double cosine = std::cos(2 * std::numbers::pi * turns) * rope.attention_factor;
+        const double sine = std::sin(2 * std::numbers::pi * turns) * rope.attention_factor;
         for (size_t channel = pair; channel < row_size; channel += model_.head_size) {
           float& first = heads[token * row_size + channel];
           float& second = heads[token * row_size + channel + pair_count];
@@ -105,17 +115,20 @@ class FloatReference {
     }
   }
 
-  Activations ComputeAttention(const Activations& queries, const Activations& keys,
+  Activations ComputeAttention(uint32_t layer, const Activations& queries, const Activations& keys,
                                const Activations& values) const {
     const size_t head_size = model_.head_size;
     const size_t key_size = model_.GetKeySize();
-    const float scale = 1 / std::sqrt(static_cast<float>(head_size));
     Activations output(queries.size());
     pool_.ParallelFor(queries.size() / head_size, [&](size_t index, size_t /*thread_index*/) {
       const size_t offset = index * head_size;
       const size_t kv_channel = model_.GetValueChannel(offset % model_.GetQuerySize());
-      std::vector<float> weights(offset / model_.GetQuerySize() + 1);
-      for (size_t token = 0; token < weights.size(); ++token) {
+      const auto position = static_cast<uint32_t>(offset / model_.GetQuerySize());
+      const auto scale = static_cast<float>(config_.GetQueryScale(layer, position) /
+                                            std::sqrt(config_.score_divisor_square));
+      std::vector<float> weights(position + 1, -INFINITY);
+      for (size_t token = config_.layers[layer].GetWindowStart(position); token < weights.size();
+           ++token) {
         weights[token] = scale * ComputeDotProduct(&queries[offset],
                                                    &keys[token * key_size + kv_channel], head_size);
       }
@@ -131,8 +144,8 @@ class FloatReference {
     return output;
   }
 
+  const SourceConfig& config_;
   const ModelConfig& model_;
-  const RopeSettings& rope_;
   size_t token_count_;
   ThreadPool& pool_;
 };
@@ -156,6 +169,7 @@ Result<std::vector<int32_t>> ComputeFloatLogits(const SourceConfig& config,
     CODEDLM_RETURN_IF_ERROR(checkpoint.embeddings.ReadValues(
         tokens[index] * hidden_size, {&hidden[index * hidden_size], hidden_size}));
   }
+  MultiplyVector(config.GetEmbeddingScale(), hidden);
   const FloatReference reference(config, tokens.size(), pool);
   for (size_t index = 0; index < checkpoint.layers.size(); ++index) {
     progress.ReportProgress(static_cast<double>(index) / config.model.layer_count);

@@ -10,6 +10,7 @@
 #include "model/import/generation_config.h"
 #include "model/import/precision_selection.h"
 #include "model/import/source_directory.h"
+#include "model/import/source_layers.h"
 #include "model/import/tensor_importer.h"
 #include "model/model_directory_lock.h"
 #include "model/model_sections.h"
@@ -90,6 +91,8 @@ class Importer {
       progress_.ReportMessage(fmt::format("warning: chat requests will be refused: {}",
                                           codec.GetChatSupport().GetMessage()));
     }
+    if (config_.is_multimodal)
+      progress_.ReportMessage("importing the text model without the vision model");
     if (checkpoint_.has_adapter) progress_.ReportMessage("merging the directory's LoRA adapter");
     if (!options_.calibration_path.empty()) {
       Result<CalibrationText> text =
@@ -239,7 +242,7 @@ Result<ImportLoss> ImportModel(const ImportOptions& options, ThreadPool& pool) {
   CODEDLM_ASSIGN_OR_RETURN(SourceConfig config,
                            ReadSourceConfig(options.source_directory, options.weight_bits));
   config.model.context_length = std::min(config.model.context_length, options.max_context_length);
-  SetArithmeticVersion(options.arithmetic_version, config.model);
+  CODEDLM_RETURN_IF_ERROR(ChooseArithmeticVersion(options.arithmetic_version, config));
   config.rotates_values = options.arithmetic_version >= 2;
   config.model.has_narrow_cache = options.has_narrow_cache.value_or(config.model.has_narrow_cache);
   CODEDLM_ASSIGN_OR_RETURN(Checkpoint checkpoint,

@@ -18,10 +18,10 @@ inline constexpr double kMaxExpectedDivergence = 0.1;
 struct ImportOptions {
   std::filesystem::path source_directory;
   std::filesystem::path output_directory;
-  std::string name;          // Empty selects GetDefaultModelName.
-  uint32_t weight_bits = 5;  // 4, 5 or 8.
-  uint32_t arithmetic_version = kLatestArithmeticVersion;
-  std::optional<bool> has_narrow_cache;  // Replaces the version's default.
+  std::string name;                                        // Empty selects GetDefaultModelName.
+  uint32_t weight_bits = 5;                                // 4, 5 or 8.
+  uint32_t arithmetic_version = kLatestArithmeticVersion;  // The highest that may be used.
+  std::optional<bool> has_narrow_cache;                    // Replaces the version's default.
   // The import fails if the 8-bit model's KL divergence from the float model exceeds this, in nats.
   double max_divergence = kMaxExpectedDivergence;
   uint32_t max_context_length = UINT32_MAX;  // Lowers the context length of the source.

@@ -37,7 +37,7 @@ class KeyBiasReducer {
   KeyBiasReducer(const SourceConfig& config, const SourceLayer& layer,
                  std::span<const float> query_deviations)
       : model_(config.model),
-        rope_(config.rope),
+        rope_(config.GetRope(0)),
         query_bias_(layer.query_bias),
         query_deviations_(query_deviations),
         pair_count_(model_.head_size / 2) {}
@@ -121,7 +121,8 @@ double EstimateRelativeNoise(const SourceConfig& config, double narrow_fraction)
   // The largest rotated value is about 3 deviations, and a uniform error has 1 / sqrt(12) steps.
   const double noise_at_one_step = 3 / std::sqrt(12.0);
   return noise_at_one_step * std::hypot(std::numbers::sqrt2 / 127, narrow_fraction / 16) *
-         config.rope.attention_factor * config.rope.attention_factor / config.model.head_size;
+         config.GetRope(0).attention_factor * config.GetRope(0).attention_factor /
+         config.model.head_size;
 }
 
 // Returns the pairs to separate. After balancing, a head's errors are proportional to the sum of
@@ -143,8 +144,9 @@ std::vector<size_t> SelectLargePairs(const SourceConfig& config, const SourceLay
       query = std::max(query, std::hypot(get_magnitude(query_deviations, head),
                                          get_magnitude(layer.query_bias, head)));
     }
-    const double block_angle = 2 * std::numbers::pi * kBlockPositions *
-                               std::ldexp(static_cast<double>(config.rope.frequencies[pair]), -64);
+    const double block_angle =
+        2 * std::numbers::pi * kBlockPositions *
+        std::ldexp(static_cast<double>(config.GetRope(0).frequencies[pair]), -64);
     const double key = get_magnitude(key_deviations, kv_head);
     bias_noises[pair] = query * (std::hypot(key, get_magnitude(layer.key_bias, kv_head)) - key) *
                         EstimateRelativeNoise(config, std::min(block_angle / 2, 1.0));

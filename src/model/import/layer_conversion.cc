@@ -76,13 +76,16 @@ struct QueryKeyFactors {
 };
 
 // Appends the factors for one key head and its query heads, given their channels' magnitudes.
-void AppendQueryKeyFactors(const SourceConfig& config, std::span<const float> queries,
-                           std::span<const float> keys, QueryKeyFactors& factors) {
+void AppendQueryKeyFactors(const SourceConfig& config, uint32_t layer,
+                           std::span<const float> queries, std::span<const float> keys,
+                           QueryKeyFactors& factors) {
   const size_t head_size = keys.size();
   // Scores are in base 2 and unscaled, and rotating both vectors multiplies them by 2^passes.
-  const double score_factor = std::ldexp(std::numbers::log2e / std::sqrt(head_size),
-                                         -kernels::GetRotationPassCount(head_size));
-  const auto common = static_cast<float>(std::sqrt(score_factor) * config.rope.attention_factor);
+  const double score_factor =
+      std::ldexp(std::numbers::log2e / std::sqrt(config.score_divisor_square),
+                 -kernels::GetRotationPassCount(head_size));
+  const auto common =
+      static_cast<float>(std::sqrt(score_factor) * config.GetRope(layer).attention_factor);
   const Factors balance = ComputeBalancingFactors(ComputePairMagnitudes(keys, head_size),
                                                   ComputePairMagnitudes(queries, head_size));
   for (size_t i = 0; i < queries.size(); ++i) {
@@ -107,7 +110,7 @@ Result<QueryKeyFactors> ConvertQueriesAndKeys(const SourceConfig& config, const 
   const ModelConfig& model = config.model;
   QueryKeyFactors factors;
   if (model.has_qk_norm) {
-    AppendQueryKeyFactors(config, layer.query_norm, layer.key_norm, factors);
+    AppendQueryKeyFactors(config, layer.index, layer.query_norm, layer.key_norm, factors);
     parameters.query_norm = QuantizeVector(MultiplyFactors(layer.query_norm, factors.query));
     parameters.key_norm = QuantizeVector(MultiplyFactors(layer.key_norm, factors.key));
     return QueryKeyFactors{Factors(model.GetQuerySize(), 1), Factors(model.GetKeySize(), 1)};
@@ -120,7 +123,7 @@ Result<QueryKeyFactors> ConvertQueriesAndKeys(const SourceConfig& config, const 
       EstimateOutputMagnitudes(layer.key, layer.attention_norm, layer.key_bias, pool));
   const size_t group_size = size_t{model.GetHeadsPerKvHead()} * model.head_size;
   for (size_t kv_head = 0; kv_head < model.kv_head_count; ++kv_head) {
-    AppendQueryKeyFactors(config, {&queries[kv_head * group_size], group_size},
+    AppendQueryKeyFactors(config, layer.index, {&queries[kv_head * group_size], group_size},
                           {&keys[kv_head * model.head_size], model.head_size}, factors);
   }
   return factors;
@@ -211,12 +214,13 @@ Status ConvertFeedForward(const ModelConfig& model, const SourceLayer& layer,
                       DivideFactors(DrawSigns(model.feed_forward_size, random),
                                     GetGains(gains, MatrixKind::kDown)));
 
-  // With g = gate * log2(e), SiLU(gate) = ln(2) * g / (1 + 2^-g).
+  // With g = gate * log2(e), SiLU(gate) = ln(2) * g / (1 + 2^-g). GELU's sigmoid is steeper.
+  const float slope = model.has_gelu ? 2 * std::sqrt(2 / std::numbers::pi_v<float>) : 1;
   MatrixRecipe& gate_up = converted.matrices[static_cast<size_t>(MatrixKind::kGateUp)];
   gate_up = {.tensors = {layer.gate, layer.up},
-             .row_factors = Factors(model.feed_forward_size, std::numbers::log2e_v<float>)};
+             .row_factors = Factors(model.feed_forward_size, slope * std::numbers::log2e_v<float>)};
   for (const float factor : balance) {
-    gate_up.row_factors.push_back(std::numbers::ln2_v<float> / factor);
+    gate_up.row_factors.push_back(std::numbers::ln2_v<float> / (slope * factor));
   }
   converted.parameters.feed_forward_norm =
       ConvertNorm(layer.feed_forward_norm, GetGains(gains, MatrixKind::kGateUp), random, gate_up);
@@ -236,6 +240,17 @@ Result<ConvertedLayer> ConvertLayer(const SourceConfig& config, SourceLayer laye
   CODEDLM_RETURN_IF_ERROR(ConvertAttention(config, layer, gains, random, pool, converted));
   CODEDLM_RETURN_IF_ERROR(ConvertBiases(layer, separate_key_bias, converted));
   CODEDLM_RETURN_IF_ERROR(ConvertFeedForward(config.model, layer, gains, random, pool, converted));
+  LayerParameters& parameters = converted.parameters;
+  if (config.model.has_output_norms) {
+    parameters.attention_output_norm = QuantizeVector(layer.attention_output_norm);
+    parameters.feed_forward_output_norm = QuantizeVector(layer.feed_forward_output_norm);
+  }
+  Factors query_scales(config.model.GetQueryScaleCount(layer.index));
+  for (size_t i = 0; i < query_scales.size(); ++i) {
+    query_scales[i] = static_cast<float>(
+        config.GetQueryScale(layer.index, i * config.layers[layer.index].query_scale_period));
+  }
+  if (!query_scales.empty()) parameters.query_scales = QuantizeVector(query_scales);
   return converted;
 }
 

@@ -37,17 +37,29 @@ Status ApplyLlama3Scaling(const Json& rope, const RopeParameters& parameters,
   return {};
 }
 
+Result<double> ParseYarnAttentionFactor(const Json& rope, double factor) {
+  const auto compute_factor = [&](double weight) { return 1 + 0.1 * weight * std::log(factor); };
+  const bool has_numerator = !GetMember(rope, "mscale").is_null();
+  const bool has_denominator = !GetMember(rope, "mscale_all_dim").is_null();
+  // transformers ignores one without the other, and other programs do not.
+  if (has_numerator != has_denominator) {
+    return MakeUnsupportedError(rope, has_numerator ? "mscale" : "mscale_all_dim",
+                                "both mscale and mscale_all_dim, or neither");
+  }
+  CODEDLM_ASSIGN_OR_RETURN(const double numerator, GetPositiveNumber(rope, "mscale", 1));
+  CODEDLM_ASSIGN_OR_RETURN(const double denominator, GetPositiveNumber(rope, "mscale_all_dim", 1));
+  return GetPositiveNumber(
+      rope, "attention_factor",
+      compute_factor(numerator) / (has_denominator ? compute_factor(denominator) : 1));
+}
+
 Status ApplyYarnScaling(const Json& rope, const RopeParameters& parameters,
                         InterpolationWeights& weights, RopeSettings& settings) {
-  for (const std::string_view key : {"mscale", "mscale_all_dim"}) {
-    if (!GetMember(rope, key).is_null()) return MakeUnsupportedError(rope, key, "null");
-  }
   CODEDLM_ASSIGN_OR_RETURN(const double fast, GetPositiveNumber(rope, "beta_fast", 32));
   CODEDLM_ASSIGN_OR_RETURN(const double slow, GetPositiveNumber(rope, "beta_slow", 1));
   CODEDLM_ASSIGN_OR_RETURN(const bool is_truncated, GetBoolean(rope, "truncate", true));
-  CODEDLM_ASSIGN_OR_RETURN(
-      settings.attention_factor,
-      GetPositiveNumber(rope, "attention_factor", 1 + 0.1 * std::log(parameters.factor)));
+  CODEDLM_ASSIGN_OR_RETURN(settings.attention_factor,
+                           ParseYarnAttentionFactor(rope, parameters.factor));
   const auto pair_count = static_cast<double>(weights.size());
   // Returns the fractional pair that makes `turn_count` turns over the original context.
   const auto find_pair = [&](double turn_count) {
@@ -64,24 +76,6 @@ Status ApplyYarnScaling(const Json& rope, const RopeParameters& parameters,
   settings.context_length =
       std::max(settings.context_length, parameters.original_context_length * parameters.factor);
   return {};
-}
-
-// Merges the keys into one object with the precedence of transformers.
-Result<Json> CollectRopeKeys(const Json& config) {
-  const std::string_view key =
-      GetMember(config, "rope_scaling").empty() ? "rope_parameters" : "rope_scaling";
-  Json rope = GetMember(config, key);
-  if (!rope.is_null() && !rope.is_object()) return MakeUnsupportedError(config, key, "an object");
-  for (const Json& value : rope) {
-    if (value.is_object()) return MakeUnsupportedError(config, key, "the same for all layers");
-  }
-  for (const char* name : {"rope_theta", "partial_rotary_factor"}) {
-    if (GetMember(rope, name).is_null()) rope[name] = GetMember(config, name);
-  }
-  if (rope["rope_type"].is_null()) rope["rope_type"] = Json(GetMember(rope, "type"));
-  const Json& original_length = GetMember(config, "original_max_position_embeddings");
-  if (!original_length.is_null()) rope["original_max_position_embeddings"] = original_length;
-  return rope;
 }
 
 Result<RopeParameters> ParseRopeParameters(const Json& rope, bool is_scaled,
@@ -102,6 +96,23 @@ Result<RopeParameters> ParseRopeParameters(const Json& rope, bool is_scaled,
 }
 
 }  // namespace
+
+Result<Json> CollectRopeKeys(const Json& config) {
+  const std::string_view key =
+      GetMember(config, "rope_scaling").empty() ? "rope_parameters" : "rope_scaling";
+  Json rope = GetMember(config, key);
+  if (!rope.is_null() && !rope.is_object()) return MakeUnsupportedError(config, key, "an object");
+  for (const Json& value : rope) {
+    if (value.is_object()) return MakeUnsupportedError(config, key, "the same for all layers");
+  }
+  for (const char* name : {"rope_theta", "partial_rotary_factor"}) {
+    if (GetMember(rope, name).is_null()) rope[name] = GetMember(config, name);
+  }
+  if (rope["rope_type"].is_null()) rope["rope_type"] = Json(GetMember(rope, "type"));
+  const Json& original_length = GetMember(config, "original_max_position_embeddings");
+  if (!original_length.is_null()) rope["original_max_position_embeddings"] = original_length;
+  return rope;
+}
 
 Result<RopeSettings> ParseRopeSettings(const Json& config, uint32_t head_size,
                                        uint32_t max_position_count,

@@ -15,6 +15,9 @@ struct RopeSettings {
   double context_length = 0;          // Positions for which the frequencies are valid.
 };
 
+// Merges the RoPE keys of `config` into one object, with the precedence of transformers.
+Result<Json> CollectRopeKeys(const Json& config);
+
 // Reads the RoPE keys of a Hugging Face config.json, in the forms of transformers 4 and 5.
 // `stated_length` is the context length that another key of the checkpoint states.
 Result<RopeSettings> ParseRopeSettings(const Json& config, uint32_t head_size,

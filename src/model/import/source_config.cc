@@ -1,58 +1,34 @@
 #include "model/import/source_config.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 
 #include "model/default_precision.h"
 #include "model/import/json_file.h"
+#include "model/import/source_layers.h"
 
 namespace codedlm::model {
 namespace {
 
-// The defaults are those of the family's configuration class in transformers.
-struct Family {
-  std::string_view model_type;
-  std::string_view architecture;
-  uint32_t default_max_position_count = 0;
-  std::optional<uint32_t> default_head_size;
-  bool has_qkv_bias = false;
-  bool has_qk_norm = false;
-  bool has_fused_matrices = false;
-  double default_norm_epsilon = 1e-6;
-};
-
-constexpr std::array<Family, 5> kFamilies = {{
-    {"llama", "LlamaForCausalLM", 2048},
-    {"mistral", "MistralForCausalLM", 131072},
-    {"qwen2", "Qwen2ForCausalLM", 32768, std::nullopt, /*has_qkv_bias=*/true},
-    {"qwen3", "Qwen3ForCausalLM", 32768, 128, /*has_qkv_bias=*/false, /*has_qk_norm=*/true},
-    {.model_type = "phi3",
-     .architecture = "Phi3ForCausalLM",
-     .default_max_position_count = 4096,
-     .has_fused_matrices = true,
-     .default_norm_epsilon = 1e-5},
-}};
 constexpr uint32_t kDefaultSlidingWindow = 4096;
 
-Result<Family> FindFamily(const Json& config) {
-  for (const Family& family : kFamilies) {
-    if (GetMember(config, "model_type") != family.model_type) continue;
-    for (const Json& architecture : GetMember(config, "architectures")) {
-      if (architecture != family.architecture) {
-        return MakeUnsupportedError(config, "architectures", family.architecture);
-      }
-    }
-    return family;
+Status RefuseUnsupportedFunctions(const Json& config, const Family& family) {
+  if (!family.has_gemma_layers) {
+    const Json& activation = GetMember(config, "hidden_act");
+    if (activation.is_null() || activation == "silu" || activation == "swish") return {};
+    return MakeUnsupportedError(config, "hidden_act", "silu");
   }
-  return MakeUnsupportedError(config, "model_type", "llama, mistral, phi3, qwen2 or qwen3");
+  if (GetMember(config, "hidden_activation") != "gelu_pytorch_tanh") {
+    return MakeUnsupportedError(config, "hidden_activation", "gelu_pytorch_tanh");
+  }
+  for (const std::string_view key :
+       {"attn_logit_softcapping", "final_logit_softcapping", "use_bidirectional_attention"}) {
+    if (IsSet(GetMember(config, key))) return MakeUnsupportedError(config, key, "null");
+  }
+  return {};
 }
 
 Status RefuseUnsupportedSettings(const Json& config) {
-  const Json& activation = GetMember(config, "hidden_act");
-  if (!activation.is_null() && activation != "silu" && activation != "swish") {
-    return MakeUnsupportedError(config, "hidden_act", "silu");
-  }
   if (!GetMember(config, "quantization_config").is_null()) {
     return MakeUnsupportedError(config, "quantization_config", "BF16, F16 or F32 weights");
   }
@@ -137,12 +113,16 @@ std::optional<double> FindStatedLength(const Json& config, const Json& tokenizer
   return length;
 }
 
-Result<SourceConfig> ParseSourceConfig(const Json& config, const Json& tokenizer_config,
+Result<SourceConfig> ParseSourceConfig(const Json& file_config, const Json& tokenizer_config,
                                        uint32_t weight_bits) {
-  CODEDLM_ASSIGN_OR_RETURN(const Family family, FindFamily(config));
+  CODEDLM_ASSIGN_OR_RETURN(const TextModel text_model, FindTextModel(file_config));
+  const auto& [family, config, is_multimodal] = text_model;
+  CODEDLM_RETURN_IF_ERROR(RefuseUnsupportedFunctions(config, family));
   CODEDLM_RETURN_IF_ERROR(RefuseUnsupportedSettings(config));
   CODEDLM_RETURN_IF_ERROR(RefuseCustomCode(config));
-  SourceConfig source = {.has_fused_matrices = family.has_fused_matrices};
+  SourceConfig source = {.has_gemma_layers = family.has_gemma_layers,
+                         .is_multimodal = is_multimodal,
+                         .has_fused_matrices = family.has_fused_matrices};
   ModelConfig& model = source.model;
   CODEDLM_ASSIGN_OR_RETURN(model, ParseDimensions(config, family));
   // Bounds the layer count and the head size before they size the precisions and the frequencies.
@@ -152,11 +132,12 @@ Result<SourceConfig> ParseSourceConfig(const Json& config, const Json& tokenizer
   CODEDLM_ASSIGN_OR_RETURN(
       const uint32_t max_position_count,
       GetPositiveInteger(config, "max_position_embeddings", family.default_max_position_count));
-  CODEDLM_ASSIGN_OR_RETURN(source.rope,
-                           ParseRopeSettings(config, model.head_size, max_position_count,
-                                             FindStatedLength(config, tokenizer_config)));
-  model.context_length =
-      static_cast<uint32_t>(std::min<double>(model.context_length, source.rope.context_length));
+  CODEDLM_RETURN_IF_ERROR(ParseSourceLayers(text_model, max_position_count,
+                                            FindStatedLength(config, tokenizer_config), source));
+  for (const RopeSettings& rope : source.rope_tables) {
+    model.context_length =
+        static_cast<uint32_t>(std::min<double>(model.context_length, rope.context_length));
+  }
   CODEDLM_RETURN_IF_ERROR(ValidateModelConfig(model));
   CODEDLM_ASSIGN_OR_RETURN(source.has_tied_embeddings,
                            GetBoolean(config, "tie_word_embeddings", false));

@@ -1,5 +1,8 @@
 #include "model/import/tensor_importer.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "kernels/packed_matrix.h"
 #include "model/default_precision.h"
 #include "model/import/layer_conversion.h"
@@ -19,7 +22,9 @@ class TensorImporter {
         writer_(writer) {}
 
   Status ImportTensors(const Checkpoint& checkpoint) {
-    parameters_.rope_frequencies = config_.rope.frequencies;
+    for (const RopeSettings& rope : config_.rope_tables) {
+      std::ranges::copy(rope.frequencies, std::back_inserter(parameters_.rope_frequencies));
+    }
     CODEDLM_RETURN_IF_ERROR(ImportEmbeddings(checkpoint.embeddings));
     for (const SourceLayer& layer : checkpoint.layers) {
       LayerGains gains;
@@ -55,7 +60,8 @@ class TensorImporter {
   Status ImportEmbeddings(const SourceTensor& embeddings) {
     const MatrixRecipe recipe = {
         .tensors = {embeddings},
-        .row_factors = std::vector<float>(config_.model.vocabulary_size, 1),
+        .row_factors =
+            std::vector<float>(config_.model.vocabulary_size, config_.GetEmbeddingScale()),
         .column_factors = std::vector<float>(config_.model.hidden_size, 1)};
     CODEDLM_ASSIGN_OR_RETURN(QuantizedMatrix matrix, QuantizeMatrix(recipe, {}, pool_));
     parameters_.embedding_scales = std::move(matrix.row_scales);
