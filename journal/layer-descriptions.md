@@ -29,6 +29,8 @@ The table has the root mean square difference of the logits, in nats, on the ran
 
 Query scales sharpen attention, and so enlarge the rounding errors of the keys. With a `llama_4_scaling_beta` of 0, 0.3 and 0.5, the 8-bit import of `ministral3` has KL divergences of 0.0023, 0.0041 and 0.0054 nats,
 and without the narrow cache 0.0010, 0.0015 and 0.0019. The checkpoint uses 0.25, and the default of `transformers` is 0.1.
+The query scales add no error of their own. With 0.5, the logits at positions 192 to 223 differ from a float64 model by 0.173 nats, and by 0.083 without the narrow cache. A version 2 model whose
+query weights have the same factor of 1.97 gives 0.183 and 0.082.
 
 SmolLM3-3B was imported with its trained weights. The 8-bit model has a KL divergence of 0.0021 nats from float32 on 193 tokens, and the 5-bit model 0.025 from the 8-bit one on 849. On the first 1,024 tokens
 of `docs/design/architecture.md`, the 5-bit model has a perplexity of 14.92, and `transformers` in float32 has 14.56. The weights and tokenizer files of Ministral 3 and Gemma 3 were not available.

@@ -1,10 +1,15 @@
-"""Imports of SmolLM3, Ministral 3 and Gemma 3: versions, vision parts, refusals and failover."""
+"""Imports of SmolLM3, Ministral 3 and Gemma 3: versions, vision parts, refusals and stations."""
 
 import json
 
 import numpy as np
 import pytest
 
+from api_support import compute_reference_tokens, make_request, post_completion
+from audit_support import run_verify
+from health_support import SMALL_STATION
+from load_tool.processes import wait_until
+from load_tool.station import get_binary_path, run_command
 from model_import.checkpoints import (
     BASE_CONFIG,
     CASES,
@@ -130,6 +135,15 @@ def test_unsupported_layers_are_refused(tmp_path, case, changes, expected):
     assert_refused(source, expected)
 
 
+def find_owner(station, traffic):
+    """Returns the fault target that owns an open request, or None between two requests."""
+    request_id = traffic.list_open_requests()[0].request_id
+    if not request_id:
+        return None
+    owner_id = station.replicas[0].fetch_json(f"/v1/requests/{request_id}")["owner"]
+    return None if owner_id is None else f"coordinator:{owner_id}"
+
+
 @pytest.mark.parametrize("arguments", [(), ("--resident-cache-bytes", 0)], ids=["default", "coded"])
 def test_gemma_3_is_served_through_a_coordinators_failure(launch_station, tmp_path, arguments):
     changes = {"max_position_embeddings": 8192, "sliding_window": 150, "vocab_size": 512}
@@ -138,8 +152,32 @@ def test_gemma_3_is_served_through_a_coordinators_failure(launch_station, tmp_pa
     with run_checked_traffic(
         station, client_count=3, prompt_tokens=1000, max_tokens=7000
     ) as traffic:
-        request_id = traffic.list_open_requests()[0].request_id
-        owner_id = station.replicas[0].fetch_json(f"/v1/requests/{request_id}")["owner"]
-        traffic.apply_fault("kill", f"coordinator:{owner_id}")
+        owner = wait_until(lambda: find_owner(station, traffic), "a request has an owner")
+        traffic.apply_fault("kill", owner)
         traffic.wait_for_tokens(200)
         assert not arguments or get_counter(traffic, "cache_rounds") > 0
+
+
+def test_answer_after_a_change_to_version_3_has_a_valid_receipt(
+    launch_station, tiny_model, tmp_path
+):
+    """Both models have the same seed and cache layout. The prompt exceeds every window."""
+    model = tmp_path / "model"
+    preset = ("--preset=tiny", "--seed=1", "--arithmetic-version=3")
+    run_command(get_binary_path(), "model", "generate", *preset, "--output", model)
+    station = launch_station(*SMALL_STATION, "--resident-cache-bytes", 0)
+    replica = station.replicas[0]
+    body = make_request(prompt=list(range(200)) * 2, max_tokens=70)
+    former_tokens = post_completion(replica, body).body["choices"][0]["token_ids"]
+    assert former_tokens == compute_reference_tokens(tiny_model, body)
+
+    run_command(get_binary_path(), "model", "install", model, "--directory", station.directory)
+    answer = post_completion(replica, body).body
+    assert answer["choices"][0]["token_ids"] == compute_reference_tokens(model, body)
+    assert answer["choices"][0]["token_ids"] != former_tokens
+
+    path = f"/v1/requests/{answer['id']}"
+    wait_until(lambda: replica.fetch_json(path)["audit"] != "pending", "the answer is audited")
+    assert replica.fetch_json(path)["audit"] == "passed"
+    result = run_verify(replica.fetch_json(f"{path}/receipt"), model, tmp_path)
+    assert result.returncode == 0, result.stderr
