@@ -12,13 +12,15 @@ from pathlib import Path
 import pytest
 
 from promise_check.api_client import StationAddress
-from promise_check.checks import CheckInput, find_violations
+from promise_check.check_input import CheckInput
+from promise_check.checks import find_violations
 from promise_check.faults import (
     DeviceFaultInterval,
     InjectedFaults,
     Isolation,
     Liar,
     Outage,
+    Slowdown,
     read_faults,
 )
 from promise_check.history import build_histories
@@ -160,6 +162,15 @@ def test_only_an_unread_request_may_wait_in_the_queue_and_only_briefly(
     assert list(sample.find_violations()) == ([] if is_allowed else ["P6"])
 
 
+@pytest.mark.parametrize("is_on_probation", [True, False])
+def test_next_generation_may_be_idle_only_on_probation(is_on_probation):
+    sample = Sample()
+    status = sample.statuses[1].response_body
+    status["devices"][1]["generation"] = 1
+    status["exclusions"][0]["is_on_probation"] = is_on_probation
+    assert list(sample.find_violations()) == ([] if is_on_probation else ["P5"])
+
+
 # The promise, a part of the expected message, and the change to a correct record.
 ALTERATIONS = [
     ("P1", "token 12 at index 2; expected 99", lambda s: setattr(s, "answer", [10, 11, 99, 13])),
@@ -232,6 +243,161 @@ ALTERATIONS = [
 )
 def test_doctored_record_is_rejected(promise, expected_message, alter_sample):
     sample = Sample()
+    alter_sample(sample)
+    messages = sample.find_violations().get(promise, [])
+    assert any(expected_message in message for message in messages), messages
+
+
+def create_chat_events(first_id, texts):
+    objects = [{"type": "content_block_delta", "delta": {"text": text}} for text in texts]
+    objects.append({"type": "message_stop"})
+    return [StreamEvent(1, event_id, data) for event_id, data in enumerate(objects, first_id)]
+
+
+class FeatureSample:
+    """A correct record with a chat, searches, a batch, a corrected answer and a demotion."""
+
+    def __init__(self):
+        answer = [10, 11, 12, 13]
+        body = {"messages": [{"role": "user", "content": "rust"}], "max_tokens": 4}
+        body |= {"temperature": 0, "seed": 5}
+        self.exchanges = []
+        self.submit = self.add_exchange("submit", request_body=body, path="/v1/messages")
+        self.submit.events = create_chat_events(1, "ab")[:2]
+        self.resume = self.add_exchange(
+            "resume", last_event_id=2, events=create_chat_events(3, "cd")
+        )
+        self.replay = self.add_exchange("replay", events=create_chat_events(1, "abcd"))
+        self.audits = [create_audit(url) for url in URLS]
+        self.audit_state = self.add_response("audit_state", audit="passed", token_ids=[*answer])
+        self.receipt = self.add_response("receipt", token_ids=[*answer])
+        self.verified_receipts = {"key"}
+        self.searches = [self.add_search() for _ in URLS]
+
+        self.wrong_submit = self.add_exchange("submit", key="wrong", request_body=dict(BODY))
+        self.wrong_submit.events = [create_event(1, 1, 99, "x")]
+        self.wrong_state = self.add_response("audit_state", "wrong", audit="failed", token_ids=[99])
+        self.correction = self.add_response(
+            "correction", "wrong", state="completed", audit="passed", token_ids=[*answer]
+        )
+
+        lines = [{"custom_id": "line", "body": BODY}]
+        self.add_exchange("upload", key="batch", request_body={"lines": lines})
+        self.exchanges[-1].response_body = {"id": "file"}
+        self.add_response("create_batch", "batch", id="batch", status="in_progress")
+        counts = {"total": 1, "completed": 1, "failed": 0}
+        self.batch = self.add_response(
+            "get_batch", "batch", status="completed", request_counts=counts
+        )
+        self.line_tokens = [*answer]
+        response = {"body": {"choices": [{"token_ids": self.line_tokens}]}}
+        self.result_lines = [{"custom_id": "line", "response": response}]
+        self.add_response("batch_results", "batch", lines=self.result_lines)
+
+        self.statuses = [create_status(time_s, "degraded") for time_s in (30, 70)]
+        self.coordinators = [item.response_body["coordinators"][0] for item in self.statuses]
+        self.coordinators[0].update(state="impaired", is_quarantined=True)
+        self.actions = [{"kind": "exclusion"}, {"kind": "takeover"}]
+        self.statuses[1].response_body["remediation"] = {"actions": self.actions}
+        self.answers = dict.fromkeys(("key", "wrong", "batch/line"), answer)
+        self.faults = InjectedFaults(
+            [Liar(1)],
+            damaged_coordinators=[0],
+            slowdowns=[Slowdown(0, 20, 40)],
+            miscomputing_coordinators=[0],
+            expected_actions=["takeover"],
+        )
+
+    def add_exchange(self, operation, **fields):
+        time_s = len(self.exchanges)
+        self.exchanges.append(create_exchange(operation, time_s, time_s, **fields))
+        return self.exchanges[-1]
+
+    def add_response(self, operation, key="key", **body):
+        return self.add_exchange(operation, key=key, response_body=body).response_body
+
+    def add_search(self):
+        body = {"revision": 7, "passages": [{"text": "rust"}], "prompt_prefix": "Passages: rust"}
+        self.add_exchange("search", key="", request_body={"query": "rust"}, response_body=body)
+        return body
+
+    def find_violations(self):
+        record = Record(URLS, [*self.exchanges, *self.audits, *self.statuses])
+        oracle_results = (self.answers, {"file": (1, 0)}, {}, frozenset(self.verified_receipts))
+        return find_violations(
+            CheckInput(record, build_histories(record), self.faults, *oracle_results)
+        )
+
+
+def test_correct_record_of_features_passes():
+    assert FeatureSample().find_violations() == {}
+
+
+def test_required_audit_may_end_a_request_before_its_wrong_token():
+    sample = FeatureSample()
+    sample.wrong_submit.request_body["require_audit"] = True
+    sample.wrong_submit.events = [create_event(1, 1, 10, "a")]
+    sample.wrong_state.update(state="refused", token_ids=[10])
+    assert sample.find_violations() == {}
+
+
+FEATURE_ALTERATIONS = [
+    ("P1", "token 99 at index 0", lambda s: s.audits[0].response_body.update(token_ids=[99])),
+    ("P1", "wrong: submit", lambda s: s.wrong_state.update(audit="passed")),
+    ("API", "409 for the original", lambda s: s.add_exchange("continue", status_code=409)),
+    (
+        "P1",
+        "key: continue",
+        lambda s: (
+            setattr(s.submit, "path", "/v1/completions"),
+            s.add_exchange("continue", last_event_id=2, events=[create_event(9, 3, 11, "b")]),
+        ),
+    ),
+    ("Events", "event id 4; expected 3", lambda s: s.resume.events.pop(0)),
+    ("Events", "an earlier one had", lambda s: s.replay.events[0].data["delta"].update(text="x")),
+    ("Events", "does not start", lambda s: s.audits[0].response_body.update(text="axcd")),
+    ("Events", "answer is 'abcd'", lambda s: s.audits[0].response_body.update(text="abcde")),
+    (
+        "Events",
+        "answer is 'abc'",
+        lambda s: s.add_response("submit", output=[{"content": [{"text": "abc"}]}]),
+    ),
+    ("Events", "ended a completed", lambda s: s.resume.events[-1].data.update(type="error")),
+    ("Library", "has revision 0", lambda s: s.searches[1].update(revision=None, passages=[])),
+    ("Library", "other passages", lambda s: s.searches[1].update(passages=[])),
+    ("Library", "prompt_prefix lacks", lambda s: s.searches[0].update(prompt_prefix="")),
+    ("Batches", "status 404", lambda s: s.add_exchange("get_batch", key="batch", status_code=404)),
+    ("Batches", "one id from upload", lambda s: s.add_response("upload", "batch", id="other")),
+    ("Batches", "state is ('in_progress'", lambda s: s.batch.update(status="in_progress")),
+    ("Batches", "could not be read", lambda s: s.exchanges.pop()),
+    ("Batches", "between reads", lambda s: s.add_response("batch_results", "batch", lines=[])),
+    ("Batches", "lines ['line', 'line']", lambda s: s.result_lines.extend(s.result_lines)),
+    ("Batches", "has the tokens [10, 11, 12];", lambda s: s.line_tokens.pop()),
+    ("Audits", "is pending", lambda s: s.audit_state.update(audit="pending")),
+    ("Audits", "wrong answer has passed", lambda s: s.wrong_state.update(audit="passed")),
+    ("Audits", "right answer has failed", lambda s: s.audit_state.update(audit="failed")),
+    ("Audits", "no coordinator miscomputed", lambda s: s.faults.miscomputing_coordinators.clear()),
+    ("Audits", "did not miscompute", lambda s: s.faults.miscomputing_coordinators.clear()),
+    ("Audits", "none of the", lambda s: s.coordinators[0].update(is_quarantined=False)),
+    ("Audits", "the correction is", lambda s: s.correction.update(token_ids=[99])),
+    ("Audits", "the correction is (None", lambda s: s.correction.clear()),
+    ("Audits", "despite", lambda s: s.wrong_submit.request_body.update(require_audit=True)),
+    ("Audits", "no receipt that verifies", lambda s: s.verified_receipts.clear()),
+    ("Audits", "receipt has other tokens", lambda s: s.receipt.update(token_ids=[10])),
+    ("Demotion", "a demotion", lambda s: s.coordinators[0].update(state="ready")),
+    ("Demotion", "a reinstatement", lambda s: s.coordinators[1].update(state="impaired")),
+    ("Remediation", "has the expected action", lambda s: s.actions.pop()),
+    ("Remediation", "unexpected action", lambda s: s.actions.append({"kind": "reencoding"})),
+]
+
+
+@pytest.mark.parametrize(
+    ("promise", "expected_message", "alter_sample"),
+    FEATURE_ALTERATIONS,
+    ids=[f"{promise}: {message}" for promise, message, _ in FEATURE_ALTERATIONS],
+)
+def test_doctored_record_of_features_is_rejected(promise, expected_message, alter_sample):
+    sample = FeatureSample()
     alter_sample(sample)
     messages = sample.find_violations().get(promise, [])
     assert any(expected_message in message for message in messages), messages

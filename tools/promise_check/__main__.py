@@ -37,9 +37,14 @@ def get_dataclass_options(arguments: argparse.Namespace, options_class: Any) -> 
 
 def run_record_command(arguments: argparse.Namespace) -> int:
     api_key = arguments.api_key_file.read_text(encoding="utf-8-sig").strip()
+    peer = None
+    if arguments.peer_url:
+        key_file = arguments.peer_api_key_file or arguments.api_key_file
+        peer_key = key_file.read_text(encoding="utf-8-sig").strip()
+        peer = StationAddress(arguments.peer_url, peer_key, arguments.ca_file)
     record_station(
         arguments.binary,
-        StationAddress(arguments.url, api_key, arguments.ca_file),
+        StationAddress(arguments.url, api_key, arguments.ca_file, peer),
         get_dataclass_options(arguments, TrafficOptions),
         get_dataclass_options(arguments, Timeouts),
         arguments.directory,
@@ -66,6 +71,8 @@ def create_parser() -> argparse.ArgumentParser:
     record.add_argument("--url", action="append", required=True, help="once per coordinator")
     record.add_argument("--api-key-file", type=Path, required=True, help="the administrator's key")
     record.add_argument("--ca-file", type=Path, help="the station's coordinator-ca.pem, for HTTPS")
+    record.add_argument("--peer-url", action="append", help="continues answers of a dark station")
+    record.add_argument("--peer-api-key-file", type=Path, help="default: --api-key-file")
     add_dataclass_options(record, TrafficOptions)
     add_dataclass_options(record, Timeouts)
     record.set_defaults(run_command=run_record_command)

@@ -9,7 +9,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from promise_check.record import END_OF_STREAM, Exchange, RecordWriter, StreamEvent
+from promise_check.record import END_OF_STREAM, Exchange, Json, RecordWriter, StreamEvent
+
+FORM_BOUNDARY = "promise-check-boundary"
 
 
 @dataclass(frozen=True)
@@ -17,6 +19,7 @@ class StationAddress:
     urls: list[str]
     api_key: str
     ca_file: Path | None = None
+    peer: "StationAddress | None" = None  # Continues this station's answers while it is dark.
 
 
 class ApiClient:
@@ -24,6 +27,7 @@ class ApiClient:
 
     def __init__(self, station: StationAddress, writer: RecordWriter, timeout_s: float) -> None:
         self.urls = station.urls
+        self.peer = station.peer and ApiClient(station.peer, writer, timeout_s)
         self._api_key = station.api_key
         self._tls_context = ssl.create_default_context(cafile=station.ca_file)
         self._writer = writer
@@ -36,7 +40,7 @@ class ApiClient:
         should_disconnect: Callable[[Exchange], bool] = lambda _: False,
     ) -> Exchange:
         """Fills in and records `exchange`. `should_disconnect` is polled before each SSE line."""
-        exchange.start_time_s = time.time()
+        exchange.path, exchange.start_time_s = path, time.time()
         connection = self._create_connection(exchange.url)
         try:
             response = self._get_response(connection, exchange, path)
@@ -44,6 +48,9 @@ class ApiClient:
             exchange.request_id = response.getheader("X-Request-Id")
             if response.getheader("Content-Type", "").startswith("text/event-stream"):
                 _read_stream(response, exchange, should_disconnect)
+            elif exchange.operation == "batch_results" and response.status == 200:
+                lines = response.read().splitlines()
+                exchange.response_body = {"lines": [json.loads(line) for line in lines]}
             else:
                 exchange.response_body = json.loads(response.read())
         except (OSError, http.client.HTTPException) as error:
@@ -70,13 +77,29 @@ class ApiClient:
         headers = {"Authorization": f"Bearer {self._api_key}"}
         if exchange.last_event_id:
             headers["Last-Event-ID"] = str(exchange.last_event_id)
+        if self.peer is not None:
+            headers["X-Continuation"] = "1"
+        if exchange.operation in ("submit", "conflict", "upload", "create_batch"):
+            headers["Idempotency-Key"] = exchange.key
         if exchange.request_body is None:
             method = "DELETE" if exchange.operation == "cancel" else "GET"
             connection.request(method, path, headers=headers)
+        elif exchange.operation == "upload":
+            headers["Content-Type"] = f"multipart/form-data; boundary={FORM_BOUNDARY}"
+            connection.request("POST", path, _encode_form(exchange.request_body["lines"]), headers)
         else:
-            headers |= {"Idempotency-Key": exchange.key, "Content-Type": "application/json"}
+            headers["Content-Type"] = "application/json"
             connection.request("POST", path, json.dumps(exchange.request_body), headers)
         return connection.getresponse()
+
+
+def _encode_form(lines: list[Json]) -> str:
+    header = f"--{FORM_BOUNDARY}\r\nContent-Disposition: form-data; name="
+    content = "".join(json.dumps(line) + "\n" for line in lines)
+    return (
+        f'{header}"purpose"\r\n\r\nbatch\r\n'
+        f'{header}"file"; filename="batch.jsonl"\r\n\r\n{content}\r\n--{FORM_BOUNDARY}--\r\n'
+    )
 
 
 def _read_stream(

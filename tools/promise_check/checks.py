@@ -2,10 +2,13 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import replace
 from itertools import pairwise
 
-from promise_check.faults import DeviceFaultInterval, InjectedFaults, Isolation, Outage
+from promise_check.batches import check_batches
+from promise_check.chats import check_chat_events, check_library
+from promise_check.check_input import CheckInput
+from promise_check.faults import DeviceFaultInterval, Isolation, Outage
 from promise_check.history import (
     COMPLETED,
     ERROR,
@@ -14,23 +17,20 @@ from promise_check.history import (
     describe_exchange,
     get_status_samples,
 )
-from promise_check.record import END_OF_STREAM, UNREAD_TIMEOUT_S, Exchange, Record
+from promise_check.record import (
+    AUDIT_RESULT_OPERATIONS,
+    END_OF_STREAM,
+    UNREAD_TIMEOUT_S,
+    Exchange,
+    Record,
+)
+from promise_check.remediation_checks import check_actions, check_audits, check_demotions
 
 # A request that returns from the queue may wait one token gap each for the running pass, for the
 # recomputation of its open block, and for its next token.
 READMISSION_GAP_COUNT = 3
 # A replica that is cut off from the others breaks its streams within this time.
 MAX_ISOLATED_STREAM_S = 2.0
-
-
-@dataclass(frozen=True)
-class CheckInput:
-    record: Record
-    histories: list[RequestHistory]
-    faults: InjectedFaults
-    reference_answers: dict[str, list[int]]  # By idempotency key.
-    verified_evidence: dict[str, tuple[int, int]]  # The accused (device, generation) by file name.
-    replayed_answers: dict[str, list[int]]  # The reference's, for the stored `request` of a key.
 
 
 def check_reference_tokens(check_input: CheckInput) -> Iterator[str]:
@@ -53,7 +53,7 @@ def check_reference_tokens(check_input: CheckInput) -> Iterator[str]:
 def check_stream_order(check_input: CheckInput) -> Iterator[str]:
     """P2: streams have no gap or repetition, and nothing that a client saw is retracted."""
     for history in check_input.histories:
-        for exchange in history.exchanges:
+        for exchange in [] if history.is_chat() else history.exchanges:
             for message in _check_event_ids(exchange):
                 yield f"{history.key}: {describe_exchange(exchange)} {message}"
         final = history.get_final_observation()
@@ -234,9 +234,16 @@ def check_exclusions(check_input: CheckInput) -> Iterator[str]:
         yield "the record has no status sample, so it proves nothing"
     evidence_names: dict[tuple[int, int], set[str]] = {}
     for sample in samples:
+        # A probation starts a new generation, whose state is "excluded" while it is not needed.
+        on_probation = {
+            (item["device"], item["generation"] + 1)
+            for item in sample["exclusions"]
+            if item.get("is_on_probation")
+        }
         for device in sample["devices"]:
-            if device["state"] == "excluded":
-                evidence_names.setdefault((device["id"], device["generation"]), set())
+            identity = (device["id"], device["generation"])
+            if device["state"] == "excluded" and identity not in on_probation:
+                evidence_names.setdefault(identity, set())
         for item in sample["exclusions"]:
             identity = (item["device"], item["generation"])
             evidence_names.setdefault(identity, set()).add(item["evidence_file"])
@@ -283,7 +290,7 @@ def check_device_independence(check_input: CheckInput) -> Iterator[str]:
             is_inside = all(
                 interval.start_s < exchange.start_time_s and exchange.end_time_s < interval.end_s
                 for exchange in history.exchanges
-                if exchange.operation != "audit"
+                if exchange.operation not in ("audit", *AUDIT_RESULT_OPERATIONS)
             )
             if is_inside and history.get_outcome() not in (COMPLETED, "cancelled"):
                 yield f"{history.key}: the request is {history.get_outcome()} within the budget"
@@ -324,7 +331,7 @@ def check_api_contract(check_input: CheckInput) -> Iterator[str]:
             yield f"{source} could not be parsed: {exchange.protocol_error}"
         if exchange.operation == "conflict" and status_code == 200:
             yield f"{source} accepted another body for the key; expected status 409"
-        if exchange.operation == "submit" and status_code == 409:
+        if exchange.operation in ("submit", "continue") and status_code == 409:
             yield f"{source} got status 409 for the original body"
         if status_code in (400, 401, 403, 500):
             yield f"{source} got status {status_code}: {exchange.response_body}"
@@ -393,10 +400,25 @@ CHECKS: dict[str, Callable[[CheckInput], Iterator[str]]] = {
     "Isolation": check_isolated_replicas,
     "Health": check_health,
     "Memory": check_memory_damage,
+    "Events": check_chat_events,
+    "Library": check_library,
+    "Batches": check_batches,
+    "Audits": check_audits,
+    "Demotion": check_demotions,
+    "Remediation": check_actions,
 }
 
 
 def find_violations(check_input: CheckInput) -> dict[str, list[str]]:
-    """Returns the messages of each violated promise."""
-    results = {name: list(check(check_input)) for name, check in CHECKS.items()}
+    """Returns the messages of each violated promise.
+
+    An answer that has failed its audit is left to `check_audits`, which rejects it unless a
+    coordinator miscomputed.
+    """
+    histories = [history for history in check_input.histories if not history.has_failed_audit()]
+    unflagged_input = replace(check_input, histories=histories)
+    results = {
+        name: list(check(check_input if check is check_audits else unflagged_input))
+        for name, check in CHECKS.items()
+    }
     return {name: messages for name, messages in results.items() if messages}

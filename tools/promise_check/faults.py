@@ -49,14 +49,30 @@ class Isolation:
 
 
 @dataclass(frozen=True)
+class Slowdown:
+    """Unix times between which one coordinator, by id, was starved or had a slow link."""
+
+    coordinator: int
+    start_s: float
+    end_s: float
+
+
+@dataclass(frozen=True)
 class InjectedFaults:
-    """`damaged_coordinators` has the ids of the coordinators in whose cache bits were flipped."""
+    """`damaged_coordinators` has the ids of the coordinators in whose cache bits were flipped.
+
+    `miscomputing_coordinators` ran codedlm-faulty-coordinator. `expected_actions` has the kinds of
+    `remediation.actions` that the faults call for, such as "takeover".
+    """
 
     liars: list[Liar] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
     device_fault_intervals: list[DeviceFaultInterval] = field(default_factory=list)
     damaged_coordinators: list[int] = field(default_factory=list)
     isolations: list[Isolation] = field(default_factory=list)
+    slowdowns: list[Slowdown] = field(default_factory=list)
+    miscomputing_coordinators: list[int] = field(default_factory=list)
+    expected_actions: list[str] = field(default_factory=list)
 
 
 def read_faults(path: Path) -> InjectedFaults:
@@ -69,6 +85,9 @@ def read_faults(path: Path) -> InjectedFaults:
             [DeviceFaultInterval(**item) for item in content.pop("device_fault_intervals", [])],
             content.pop("damaged_coordinators", []),
             [Isolation(**item) for item in content.pop("isolations", [])],
+            [Slowdown(**item) for item in content.pop("slowdowns", [])],
+            content.pop("miscomputing_coordinators", []),
+            content.pop("expected_actions", []),
         )
     except TypeError as error:
         raise ValueError(f"{path}: {error}") from error

@@ -4,7 +4,16 @@ from collections import defaultdict
 from dataclasses import dataclass
 from functools import cached_property
 
-from promise_check.record import ACTIVE_STATES, Exchange, Json, Operation, Record
+from promise_check.record import (
+    ACTIVE_STATES,
+    AUDIT_RESULT_OPERATIONS,
+    MESSAGES_PATH,
+    RESPONSES_PATH,
+    Exchange,
+    Json,
+    Operation,
+    Record,
+)
 
 COMPLETED = "completed"
 ERROR = "error"  # The outcome of a stream or a blocking call that ended with a request's error.
@@ -80,7 +89,9 @@ class RequestHistory:
     def observations(self) -> list[Observation]:
         observations = []
         for exchange in self.exchanges:
-            if exchange.status_code != 200 or exchange.operation == "conflict":
+            is_ignored = exchange.operation in ("conflict", *AUDIT_RESULT_OPERATIONS)
+            has_token_ids = exchange.operation == "audit" or not self.is_chat()
+            if exchange.status_code != 200 or is_ignored or not has_token_ids:
                 continue
             if exchange.response_body is not None:
                 observations.append(_observe_body(exchange, exchange.response_body))
@@ -88,8 +99,29 @@ class RequestHistory:
                 observations.append(_observe_stream(exchange))
         return observations
 
+    def is_chat(self) -> bool:
+        """Whether the request is of the Responses or the Messages API, which return only text."""
+        return self.exchanges[0].path in (RESPONSES_PATH, MESSAGES_PATH)
+
     def get_body(self) -> Json:
-        return self.exchanges[0].request_body or {}
+        """Returns the submitted body, or the chat completion that is equivalent to it."""
+        body = self.exchanges[0].request_body or {}
+        if not self.is_chat():
+            return body
+        return {
+            "messages": body.get("messages") or [{"role": "user", "content": body["input"]}],
+            "max_tokens": body.get("max_tokens") or body["max_output_tokens"],
+            "temperature": body["temperature"],
+            "seed": body["seed"],
+        }
+
+    def get_last_response(self, operation: Operation) -> Json:
+        """Returns an empty object if no exchange of `operation` has succeeded."""
+        bodies = get_response_bodies(Record([], self.exchanges), operation)
+        return bodies[-1] if bodies else {}
+
+    def has_failed_audit(self) -> bool:
+        return self.get_last_response("audit_state").get("audit") == "failed"
 
     def get_acknowledgements(self) -> list[Exchange]:
         return [
@@ -115,12 +147,17 @@ class RequestHistory:
         return "unfinished" if self.get_acknowledgements() else "unacknowledged"
 
 
-def build_histories(record: Record) -> list[RequestHistory]:
-    exchanges_by_key = defaultdict(list)
+def group_exchanges(record: Record, first_operation: Operation) -> dict[str, list[Exchange]]:
+    """Returns the exchanges of each idempotency key that starts with `first_operation`."""
+    groups = defaultdict(list)
     for exchange in record.exchanges:
         if exchange.key:
-            exchanges_by_key[exchange.key].append(exchange)
-    return [RequestHistory(key, exchanges) for key, exchanges in exchanges_by_key.items()]
+            groups[exchange.key].append(exchange)
+    return {key: group for key, group in groups.items() if group[0].operation == first_operation}
+
+
+def build_histories(record: Record) -> list[RequestHistory]:
+    return [RequestHistory(*item) for item in group_exchanges(record, "submit").items()]
 
 
 def get_status_samples(record: Record) -> list[Json]:

@@ -1,9 +1,10 @@
-"""Runs `codedlm reference` and `codedlm evidence verify`."""
+"""Runs `codedlm reference`, `codedlm verify` and `codedlm evidence verify`."""
 
 import json
 import os
 import re
 import subprocess
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -47,7 +48,9 @@ def compute_reference_answers(
         return [json.loads(line)["token_ids"] for line in output.splitlines()]
 
     # Sorting by prompt puts shared prefixes in one batch, where the reference computes them once.
-    keys = sorted(bodies, key=lambda key: bodies[key]["prompt"])
+    keys = sorted(
+        bodies, key=lambda key: str(bodies[key].get("prompt", bodies[key].get("messages")))
+    )
     batches = [
         keys[index : index + BATCH_REQUEST_COUNT]
         for index in range(0, len(keys), BATCH_REQUEST_COUNT)
@@ -55,6 +58,22 @@ def compute_reference_answers(
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         answers = [answer for batch in executor.map(compute_batch, batches) for answer in batch]
     return dict(zip(keys, answers, strict=True))
+
+
+def verify_receipts(
+    binary_path: Path, model_directory: Path, histories: list[RequestHistory]
+) -> frozenset[str]:
+    """Returns the keys whose receipts `codedlm verify` accepts."""
+
+    def verify_receipt(receipt: Json) -> bool:
+        with tempfile.NamedTemporaryFile("w", suffix=".json") as file:
+            json.dump(receipt, file)
+            file.flush()
+            command = [str(binary_path), "verify", file.name, "--model", str(model_directory)]
+            return subprocess.run(command, capture_output=True, check=False).returncode == 0
+
+    receipts = ((item.key, item.get_last_response("receipt")) for item in histories)
+    return frozenset(key for key, receipt in receipts if receipt and verify_receipt(receipt))
 
 
 def verify_evidence_files(

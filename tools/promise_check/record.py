@@ -16,10 +16,18 @@ UNREAD_TIMEOUT_S = 10.0  # Without a read for this time, a request may return to
 
 Json = dict[str, Any]
 # "conflict" repeats an idempotency key with another body. "audit" is the last "get" of a request on
-# one replica, after all traffic has ended.
+# one replica, after all traffic has ended. "audit_state" then polls for the result of the station's
+# own audit, and "correction" reads the request that replaces a failed one. "continue" resumes at a
+# peer station, and "replay" streams a finished request again from its first event.
 Operation = Literal[
-    "submit", "conflict", "resume", "get", "cancel", "audit", "status", "list", "models"
-]
+    "submit", "conflict", "resume", "continue", "replay", "get", "cancel",
+    "audit", "audit_state", "correction", "receipt",
+    "upload", "create_batch", "get_batch", "batch_results",
+    "search", "status", "list", "models",
+]  # fmt: skip
+AUDIT_RESULT_OPERATIONS = ("audit_state", "correction", "receipt")
+RESPONSES_PATH = "/v1/responses"
+MESSAGES_PATH = "/v1/messages"
 
 
 @dataclass
@@ -60,6 +68,7 @@ class Exchange:
     comments: list[tuple[float, str]] = field(default_factory=list)
     transport_error: str | None = None
     protocol_error: str | None = None  # A complete response or event that could not be parsed.
+    path: str = ""
 
     def get_streamed_token_ids(self) -> list[int]:
         return [token_id for event in self.events for token_id in event.get_token_ids()]

@@ -1,5 +1,6 @@
 """Drives one request to its end, and retries on another replica after every failure."""
 
+import json
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +17,7 @@ from promise_check.record import (
 from promise_check.traffic import Behavior
 
 RETRY_DELAY_S = 0.25
+CONTINUATION_COMMENT = "continuation "
 
 
 def is_retryable(exchange: Exchange) -> bool:
@@ -23,6 +25,20 @@ def is_retryable(exchange: Exchange) -> bool:
     if status_code is None or exchange.transport_error is not None:
         return True
     return status_code == 429 or status_code >= 500
+
+
+def send_with_retries(
+    client: ApiClient, exchange: Exchange, path: str, deadline_s: float
+) -> Exchange:
+    """Sends a copy of `exchange` to random replicas until one answers, or until `deadline_s`."""
+    while True:
+        attempt = Exchange(
+            exchange.operation, random.choice(client.urls), exchange.key, exchange.request_body
+        )
+        client.send_request(attempt, path)
+        if not is_retryable(attempt) or time.time() > deadline_s:
+            return attempt
+        time.sleep(RETRY_DELAY_S)
 
 
 class RequestDriver:
@@ -38,6 +54,9 @@ class RequestDriver:
         self._random = random.Random(key)
         self._url = self._random.choice(client.urls)
         self._is_finished = False
+        self._continuation: Json = {}
+        self._may_continue_at_peer = True
+        self._failure_count = 0  # Consecutive streams that this station did not open.
 
     def run_behavior(self, behavior: Behavior) -> None:
         max_tokens = self._body["max_tokens"]
@@ -59,6 +78,7 @@ class RequestDriver:
                 self._stream_until(0)
                 self._poll_state()
             case Behavior.CANCEL:
+                self._may_continue_at_peer = False  # The cancellation would not reach the peer.
                 self._stream_until(self._random.randrange(max_tokens))
                 self._cancel_request()
             case Behavior.UNREAD:
@@ -99,13 +119,32 @@ class RequestDriver:
             )
             return (len(exchange.events) >= event_count and not is_ending) or not self._is_active()
 
-        return self._client.send_request(exchange, path, should_disconnect)
+        peer = self._client.peer if self._may_continue_at_peer else None
+        if peer and self._continuation and self._failure_count >= len(self._client.urls):
+            exchange.operation, exchange.url = "continue", self._random.choice(peer.urls)
+            exchange.request_body = self._continuation
+            peer.send_request(exchange, "/v1/continuations", should_disconnect)
+            if is_retryable(exchange):
+                self._failure_count = 0
+            return exchange
+        self._client.send_request(exchange, path, should_disconnect)
+        self._failure_count = 0 if exchange.status_code == 200 else self._failure_count + 1
+        return exchange
+
+    def _merge_continuation(self, exchange: Exchange) -> None:
+        for _, text in exchange.comments:
+            if text.startswith(CONTINUATION_COMMENT):
+                update = json.loads(text.removeprefix(CONTINUATION_COMMENT))
+                base = {"token_ids": []} if "ticket" in update else self._continuation
+                token_ids = base["token_ids"] + update["token_ids"]
+                self._continuation = base | update | {"token_ids": token_ids}
 
     def _apply_stream(self, exchange: Exchange) -> None:
         if exchange.status_code != 200:
             self._is_finished = not is_retryable(exchange)
             return
         self.request_id = self.request_id or exchange.request_id
+        self._merge_continuation(exchange)
         self.token_ids += exchange.get_streamed_token_ids()
         self._is_finished = any(
             event.data == END_OF_STREAM or event.get_error() for event in exchange.events

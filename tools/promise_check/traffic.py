@@ -5,7 +5,7 @@ import random
 from dataclasses import dataclass
 from enum import Enum
 
-from promise_check.record import Json
+from promise_check.record import MESSAGES_PATH, RESPONSES_PATH, Json
 
 PREFIX_COUNT = 4
 FOLLOW_UP_PROBABILITY = 0.25
@@ -28,6 +28,9 @@ OPTIONAL_PARAMETERS: list[Json] = [
         "stop": None,
     },
 ]
+# Chats consist of these words, so a library whose documents have them returns passages.
+CHAT_WORDS = ("rust", "aphid", "maize", "drought", "nitrogen", "harvest", "coffee", "irrigation")
+END_USER_COUNT = 3
 
 
 class Behavior(Enum):
@@ -46,7 +49,12 @@ BEHAVIOR_WEIGHTS = dict.fromkeys(Behavior, 1) | {Behavior.STREAM: 4, Behavior.RE
 
 @dataclass(frozen=True)
 class TrafficOptions:
-    """Token counts are medians. `length_sigma` is the standard deviation of their logarithm."""
+    """Token counts are medians. `length_sigma` is the standard deviation of their logarithm.
+
+    `chat_client_count` further clients search the library and use the Responses and Messages APIs.
+    `batch_count` batches of `batch_line_count` lines are created at equal intervals. P4 and P6 do
+    not apply to flex requests and required audits, whose fractions must then be 0.
+    """
 
     seed: int
     client_count: int = 25
@@ -55,6 +63,11 @@ class TrafficOptions:
     answer_tokens: int = 80
     length_sigma: float = 0.8
     mean_think_time_s: float = 0.5
+    chat_client_count: int = 0
+    batch_count: int = 0
+    batch_line_count: int = 20
+    flex_fraction: float = 0.0
+    required_audit_fraction: float = 0.0
 
 
 class RequestGenerator:
@@ -99,7 +112,42 @@ class RequestGenerator:
         for parameters in OPTIONAL_PARAMETERS:
             if self._random.random() < OPTIONAL_PARAMETER_PROBABILITY:
                 body |= parameters
+        flex_fraction = self._options.flex_fraction
+        if flex_fraction and self._random.random() < flex_fraction:
+            body["service_tier"] = "flex"
+        audit_fraction = self._options.required_audit_fraction
+        if audit_fraction and self._random.random() < audit_fraction:
+            body["require_audit"] = True
         return body
+
+    def draw_query(self) -> str:
+        weights = [1 / rank for rank in range(1, len(CHAT_WORDS) + 1)]
+        return self._random.choices(CHAT_WORDS, weights)[0]
+
+    def draw_chat(self, prompt_prefix: str) -> tuple[str, Json]:
+        """Returns the path and the body of a request of the Responses or the Messages API."""
+        word_count = 1 + self._draw_length(self._options.question_tokens) // 8
+        text = prompt_prefix + " ".join(self._random.choices(CHAT_WORDS, k=word_count))
+        max_tokens = min(self._draw_length(self._options.answer_tokens), self._max_answer_tokens)
+        user = f"user-{self._random.randrange(END_USER_COUNT)}"
+        body: Json = {
+            "temperature": self._random.choice([0, 0.7, 1.0]),
+            "seed": self._random.getrandbits(31),
+            "stream": self._random.random() < 0.8,
+        }
+        if self._random.random() < 0.5:
+            body |= {"input": text, "max_output_tokens": max_tokens, "user": user}
+            return RESPONSES_PATH, body
+        body |= {"messages": [{"role": "user", "content": text}], "max_tokens": max_tokens}
+        return MESSAGES_PATH, body | {"metadata": {"user_id": user}}
+
+    def draw_batch_lines(self) -> list[Json]:
+        lines = []
+        for index in range(self._options.batch_line_count):
+            body = self.draw_body([]) | {"seed": self._random.getrandbits(31)}
+            body.pop("require_audit", None)
+            lines.append({"custom_id": f"line-{index}", "body": body})
+        return lines
 
     def _draw_length(self, median: int) -> int:
         return math.ceil(median * self._random.lognormvariate(0, self._options.length_sigma))
