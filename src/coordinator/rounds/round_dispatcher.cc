@@ -114,10 +114,8 @@ TilePlan RoundDispatcher::PlanRequests(const Round& round) const {
                                     spec.share_time + GetReplyTime(round);
   // The shares' latency decides who is late, so one device, or f liars, must not send all of them.
   auto& [share_count, reply_count] = demand.required;
-  const bool has_spare_share = is_latency_bound || (is_first_request && !spec.request.is_bulk() &&
-                                                    spec.request.has_weights());
   const uint32_t preferred_count =
-      std::max({share_count + (has_spare_share ? 1 : 0), devices_.GetLiarLimit() + 1, 2U});
+      std::max({share_count + (is_latency_bound ? 1 : 0), devices_.GetLiarLimit() + 1, 2U});
   share_count =
       std::clamp(coding::CountSlots(demand.candidate_slots), share_count, preferred_count);
   reply_count = std::max(reply_count, share_count);
