@@ -102,8 +102,8 @@ scripts/benchmark --model /tmp/13b --seed 7301 --stalls per-second --tokens 56 -
 - **In five of six runs a sick leader cost more at p99 than a killed one,** by 1.7 to 5.3 s. A kill closes its connections at once, whereas a lag must first exceed its tolerance.
 
 On `tiny`, with 25 streams and links of 100 Mbit/s, 8bf5a2f8 had gaps of at most 3.8 s under 25 kinds of loss, cut links, slow ports and paused members. Three further runs of a leader's port at a tenth
-of its rate had gaps of 1.7, **7.7 and 23.1 s**. The cause is open. In the one logged case, of 8.6 s, a single answer had just returned to the reinstated coordinator, which then neither computed a token nor was demoted.
-Of 3,000 simulator seeds from 5,001,000,000, one has a gap of 3.7 s, of which 1.7 s follow the move from an owner whose store member is paused.
+of its rate had gaps of 1.7, **7.7 and 23.1 s**. The cause was [found later](bugs/move-precedes-standby-state.md). In the one logged case, of 8.6 s, a single answer had just returned to the reinstated coordinator, which then neither computed a token nor was demoted.
+Of 3,000 simulator seeds from 5,001,000,000, one has a gap of 3.7 s, of which 1.7 s follow the move from an owner whose store member is paused. That is a [known issue](bugs/fast-answer-outruns-standby.md).
 
 ## An independent test
 
@@ -164,3 +164,6 @@ scripts/benchmark --model small --preset small --tokens 50 --prompt-scale 0.01 -
 | Close | 0.80, 1.60, 1.40 | 16.5, 15.8, 18.3 |
 
 `StarvationDemotionTest` covers periods of 0.1 to 1 s, for one coordinator and for all three.
+
+As a test of false verdicts, six cluster tests at a time ran on four cores, six times the density of CI, while the machine's load average reached 250. Of 33 stations, 14 had a demotion for a lagging loop, and 3 closed streams for recurring stalls.
+Those three ran tests of node faults, which can leave a single ready peer to compare with. A lagging replica closed streams in 6, and that failed the one test of 80 that failed.

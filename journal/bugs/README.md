@@ -458,9 +458,11 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [large-requests-exceed-memory-plan](large-requests-exceed-memory-plan.md): One user's large requests took every coordinator far beyond its memory plan.
 - [late-answers-starve-prompts](late-answers-starve-prompts.md): Late answers paused all prompts until they were refused
 - [link-reset-cancels-connected-client](link-reset-cancels-connected-client.md): A connection reset right after a pause cancelled the call of a connected client.
+- [fast-answer-outruns-standby](fast-answer-outruns-standby.md): A fast answer replaces its standby's open block before its owner notices that commits are delayed
 - [long-pass-is-refused](long-pass-is-refused.md): A prompt was refused although its rounds kept finishing, because one pass took longer than the timeout.
 - [lower-k-acknowledges-long-request](lower-k-acknowledges-long-request.md): At a lower k, the station acknowledged requests that its cache could not hold, and then refused them
 - [move-past-standby-recomputes](move-past-standby-recomputes.md): An answer whose owner and standby are demoted together recomputes its open block
+- [move-precedes-standby-state](move-precedes-standby-state.md): An answer returned to a coordinator with a slow port before its state had arrived there, and waited up to 23 s
 - [moves-cancel-cache-round-timeout](moves-cancel-cache-round-timeout.md): A request whose cache needed a withholding device moved between owners, and could be refused within the fault budget.
 - [partitioned-owner-pins-devices](partitioned-owner-pins-devices.md): An owner that was cut off from the other coordinators kept its blocks pinned, and the others paused and refused requests.
 - [paused-leader-blocks-audits](paused-leader-blocks-audits.md): A paused leader kept a follower from the store, and a required audit timed out

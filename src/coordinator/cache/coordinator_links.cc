@@ -10,6 +10,8 @@ namespace {
 
 // Longer than a failover that has to wait for an election in the store.
 constexpr uint64_t kOrphanedReservationTicks = ConvertToTicks(std::chrono::seconds(5));
+// An acknowledgement takes up to two ticks and a round trip.
+constexpr uint64_t kBacklogTicks = ConvertToTicks(std::chrono::milliseconds(500));
 
 proto::CacheExchangeMessage ParseCacheHeader(const Frame& frame) {
   proto::CacheExchangeMessage message;
@@ -56,6 +58,7 @@ void CoordinatorLinks::HandleTick(const proto::CoordinatorLoad& own_load) {
   ++tick_;
   proto::CacheExchangeMessage message;
   *message.mutable_load() = own_load;
+  message.mutable_load()->set_tick(tick_);
   for (const uint32_t count : failures_->ListCounts())
     message.mutable_load()->add_failure_counts(count);
   for (uint32_t peer = 0; peer < peers_.size(); ++peer) {
@@ -89,6 +92,14 @@ bool CoordinatorLinks::IsResponsive(uint32_t peer) const {
                                              &proto::RelayedLoad::coordinator_id) > 0;
 }
 
+bool CoordinatorLinks::HasBacklog(uint32_t peer) const {
+  const proto::CoordinatorLoad& load = peers_[peer].load;
+  if (IsHeard(peer) && load.tick() == 0) return false;  // Release 0.4.0 acknowledges nothing.
+  return std::ranges::none_of(load.relayed_loads(), [this](const proto::RelayedLoad& relayed) {
+    return relayed.coordinator_id() == own_id_ && relayed.tick() + kBacklogTicks > tick_;
+  });
+}
+
 bool CoordinatorLinks::CanSend(uint32_t peer, size_t max_queued_bytes) const {
   return peers_[peer].is_connected && transport_.GetQueuedBytes(peer) < max_queued_bytes;
 }
@@ -100,6 +111,7 @@ std::optional<proto::RelayedLoad> CoordinatorLinks::FindLiveLoad(uint32_t peer) 
     load.set_coordinator_id(peer);
     load.set_reserved_block_count(peers_[peer].load.reserved_block_count());
     load.set_session_count(peers_[peer].load.session_count());
+    load.set_tick(peers_[peer].load.tick());
     return load;
   }
   for (uint32_t relay = 0; relay < peers_.size(); ++relay) {

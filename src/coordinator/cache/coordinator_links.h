@@ -42,6 +42,9 @@ class CoordinatorLinks final : private TransportHandler {
   uint64_t GetTick() const { return tick_; }
   // Returns whether this coordinator and the peer have heard each other within the last second.
   bool IsResponsive(uint32_t peer) const;
+  // Returns whether the peer has yet to acknowledge what was sent to it 0.5 s ago. The send queue
+  // does not show that, because the socket and the switch hold data too.
+  bool HasBacklog(uint32_t peer) const;
   // Returns whether the peer is connected and its send queue has room for bulk data.
   bool CanSend(uint32_t peer, size_t max_queued_bytes = kCongestedQueueBytes) const;
   const proto::CoordinatorLoad& GetCoordinatorLoad(uint32_t peer) const {

@@ -93,6 +93,7 @@ void StandbySender::SendUpdate(uint32_t standby, const proto::CacheExchangeMessa
 bool StandbySender::IsCurrent(const std::string& request_id, const CachedSequence& sequence) const {
   const auto entry = streams_.find(request_id);
   return entry != streams_.end() && peers_.CanSend(entry->second.standby) &&
+         !peers_.HasBacklog(entry->second.standby) &&
          !peers_.GetCoordinatorLoad(entry->second.standby).defers_moves() &&
          entry->second.block_count == sequence.GetBlocks().size() &&
          entry->second.open_count == sequence.GetOpenCount();

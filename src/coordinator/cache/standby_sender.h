@@ -27,8 +27,8 @@ class StandbySender final : private CoordinatorObserver {
   // `sequence` must not change during the call; it may be in a pass. Does nothing during a pause.
   void SendUpdates(const std::string& request_id, CachedSequence& sequence);
   bool IsPaused() const { return is_paused_; }
-  // Returns whether the session has a standby that does not defer moves, and has sent it every
-  // computed position.
+  // Returns whether the session has a standby that has no backlog and does not defer moves, and has
+  // sent it every computed position.
   bool IsCurrent(const std::string& request_id, const CachedSequence& sequence) const;
 
  private:
