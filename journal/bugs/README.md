@@ -442,6 +442,10 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [share-bit-flip-excludes-honest-device](share-bit-flip-excludes-honest-device.md): One flipped bit in a received share got an honest device excluded
 - [stalls-hide-memory-damage](stalls-hide-memory-damage.md): A lack of CPU time hid a coordinator's memory damage, and failed three tests
 
+## Compilers
+
+- [clang-flatten-truncates-vectors](clang-flatten-truncates-vectors.md): Clang's fuzzing build computed wrong attention weights with AVX2 and AVX-512
+
 ## Scheduling, memory and the cache
 
 - [actions-of-one-second-misordered](actions-of-one-second-misordered.md): Automatic actions of the same second were listed in the wrong order

@@ -27,15 +27,24 @@ void SelectInstructionSet(InstructionSet instruction_set);
 #define CODEDLM_TARGET_AVX512 \
   gnu::target("avx2,bmi,bmi2,avx512f,avx512bw,avx512cd,avx512dq,avx512vl,avx512vnni")
 
+// Clang's flatten is not recursive and skips the inliner's calling-convention check. A remaining
+// call of a baseline function would then expect in one YMM or ZMM register a vector that the callee
+// returns in several XMM registers (journal/bugs/clang-flatten-truncates-vectors.md).
+#if defined(__clang__)
+#define CODEDLM_FLATTEN
+#else
+#define CODEDLM_FLATTEN gnu::flatten
+#endif
+
 namespace internal {
 
 template <typename Function>
-[[CODEDLM_TARGET_AVX2, gnu::flatten]] auto RunWithAvx2(Function function) {
+[[CODEDLM_TARGET_AVX2, CODEDLM_FLATTEN]] auto RunWithAvx2(Function function) {
   return function();
 }
 
 template <typename Function>
-[[CODEDLM_TARGET_AVX512, gnu::flatten]] auto RunWithAvx512(Function function) {
+[[CODEDLM_TARGET_AVX512, CODEDLM_FLATTEN]] auto RunWithAvx512(Function function) {
   return function();
 }
 
