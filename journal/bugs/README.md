@@ -482,6 +482,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [slow-link-shard-download-collapses](slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
 - [slow-sample-excludes-peer](slow-sample-excludes-peer.md): A peer station that was slow for a moment got no job for an hour
 - [stalled-requests-refuse-queue](stalled-requests-refuse-queue.md): Two stalled requests got the whole queue refused
+- [takeover-waits-for-prompts](takeover-waits-for-prompts.md): An answer that moved without its open block waited for two passes of prompts
 - [tie-blocks-reencoding](tie-blocks-reencoding.md): A coordinator without the store blocked a re-encoding
 
 ## Tests that were wrong
