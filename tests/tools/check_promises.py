@@ -444,3 +444,27 @@ def test_wide_model(scenario, tmp_path):
             scenario.restart_nodes(station, [station.find_leader()])
         report_station(station)
     scenario.check_record()
+
+
+def test_random_faults(scenario):
+    """Many short requests and searches meet faults that follow each other within seconds."""
+    traffic = {"client_count": 4, "chat_client_count": 6, "answer_tokens": 15}
+    traffic |= {"mean_think_time_s": 0.2, "batch_count": 3, "batch_line_count": 5}
+    traffic |= {"required_audit_fraction": 0.3}
+    with start_library_stations(scenario, SEVEN_DEVICES, ["north"]) as [station]:
+        with scenario.record_traffic(get_address(station), **traffic):
+            scenario.start_liars(station, [3])
+            for index in range(10):
+                node = scenario.random.choice(station.coordinators)
+                snapshot = scenario.directory / f"snapshot-{index}"
+                station.copy_disk(node, snapshot)
+                station.signal_nodes([node], signal.SIGSTOP, with_store_members=index % 2 == 0)
+                scenario.sleep_randomly(0, 2)
+                station.signal_nodes([node], signal.SIGCONT, with_store_members=True)
+                scenario.sleep_randomly(0, 1)
+                station.kill_nodes([node], with_store_members=True)
+                station.replace_disk(node, scenario.random.choice([None, snapshot]))
+                station.start_node(node)
+                wait_until(lambda node=node: station.has_joined(node), f"{node.name} has joined")
+        report_station(station)
+    scenario.check_record()
