@@ -425,12 +425,14 @@ def test_dark_station(scenario):
     scenario.check_record()
 
 
-def test_wide_model(scenario, tmp_path):
+@pytest.mark.parametrize("version", [2, 3], ids=["version2", "version3"])
+def test_wide_model(scenario, tmp_path, version):
     """A hidden size of at least 2,048 enables merged lanes."""
     scenario.model = tmp_path / "model"
     run_command(
         *(get_binary_path(), "model", "generate", "--preset", "13b", "--layer-count", 1),
         *("--vocabulary-size", 512, "--seed", SEED, "--output", scenario.model),
+        *("--arithmetic-version", version),
     )
     traffic = {"client_count": 14, "chat_client_count": 0, "prefix_tokens": 8}
     traffic |= {"question_tokens": 4, "answer_tokens": 50, "length_sigma": 0.5}
