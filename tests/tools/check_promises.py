@@ -77,10 +77,10 @@ class Scenario:
         self.random = random.Random(SEED)
 
     @contextmanager
-    def record_traffic(self, address, **traffic_options):
+    def record_traffic(self, address, audit_result_s=240, **traffic_options):
         defaults = {"client_count": 8, "chat_client_count": 3, "prefix_tokens": 150}
         traffic = TrafficOptions(SEED, **(defaults | traffic_options))
-        timeouts = Timeouts(MIN_DURATION_S, drain_s=400, socket_s=5, audit_result_s=240)
+        timeouts = Timeouts(MIN_DURATION_S, drain_s=400, socket_s=5, audit_result_s=audit_result_s)
         arguments = (get_binary_path(), address, traffic, timeouts, self.directory / "recording")
         have_faults_ended = threading.Event()
         with ThreadPoolExecutor(1) as executor:
@@ -218,6 +218,23 @@ def test_devices(scenario, tmp_path):
             time.sleep(25)
             scenario.faults.outages.append(Outage(start_s, time.time()))
             scenario.restart_nodes(station, devices, down_s=0)
+        report_station(station)
+    scenario.check_record()
+
+
+def test_long_contexts(scenario, tmp_path):
+    """Devices rebuild their shares of 25 sessions of about 4,000 tokens. Audits would take long."""
+    arguments = (*BOARD_STATION, "--coordinator-option", "audit=off")
+    traffic = {"client_count": 25, "chat_client_count": 0, "prefix_tokens": 3700}
+    traffic |= {"question_tokens": 200, "answer_tokens": 400, "length_sigma": 0.1}
+    with start_station(scenario.model, tmp_path / "station", arguments) as station:
+        with scenario.record_traffic(get_address(station), audit_result_s=0, **traffic):
+            wait_for_status(
+                station,
+                lambda status: sum(c["generated_tokens"] for c in status["coordinators"]) > 1000,
+                "the answers have started",
+            )
+            inject_device_faults(scenario, station, 25)
         report_station(station)
     scenario.check_record()
 
