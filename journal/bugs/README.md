@@ -463,6 +463,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [late-answers-starve-prompts](late-answers-starve-prompts.md): Late answers paused all prompts until they were refused
 - [link-reset-cancels-connected-client](link-reset-cancels-connected-client.md): A connection reset right after a pause cancelled the call of a connected client.
 - [fast-answer-outruns-standby](fast-answer-outruns-standby.md): A fast answer replaces its standby's open block before its owner notices that commits are delayed
+- [hold-time-leaves-one-owner](hold-time-leaves-one-owner.md): A recovered coordinator stayed demoted while a second one failed, which halved the throughput
 - [long-pass-is-refused](long-pass-is-refused.md): A prompt was refused although its rounds kept finishing, because one pass took longer than the timeout.
 - [lower-k-acknowledges-long-request](lower-k-acknowledges-long-request.md): At a lower k, the station acknowledged requests that its cache could not hold, and then refused them
 - [move-past-standby-recomputes](move-past-standby-recomputes.md): An answer whose owner and standby are demoted together recomputes its open block

@@ -1,5 +1,6 @@
 #include "coordinator/control/heartbeats/demotion_rule.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -91,6 +92,18 @@ TEST_F(DemotionRuleTest, HoldTimeTriplesWithEachRelapseAndResetsAfterAHealthyPer
   input_.time += 30s;
   ApplySample(kSlowSample);
   EXPECT_EQ(MeasureHoldTime(), 3s);
+}
+
+TEST_F(DemotionRuleTest, KnownIssueRecoveredCoordinatorStaysDemotedBesideASingleReadyPeer) {
+  for (int relapse_count = 0; relapse_count < 3; ++relapse_count) {
+    ApplySample(kSlowSample);
+    MeasureHoldTime();
+  }
+  ApplySample(kSlowSample);
+  input_.ready_peers = {kHealthySample};
+  const Duration hold_time = MeasureHoldTime();
+  EXPECT_LE(hold_time, 81s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(hold_time, 27s), "hold_time");
 }
 
 TEST_F(DemotionRuleTest, LaggingReplicaClosesTheStreamsForTheWholeHoldTime) {
