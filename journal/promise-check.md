@@ -423,3 +423,106 @@ All but the mutations ran on virtual machines with 8 cores.
 | ThreadSanitizer, with `thread_count=4` on every node that `codedlm up` starts | cb0ab10; a479566 | No report, and 319 tests passed each time. Two more lacked a browser or the kernel benchmark on those machines, so they failed in the first run and were left out of the second. The page, text, import, arithmetic and document tests and `peak` were not run |
 | `scripts/load soak --duration-s 2100 -- --namespaces` on `tiny` with 5 bits and 4 threads per coordinator, seed 9201 | cb0ab10 | No violation in 6,695 answers and 1,340,271 tokens. The memory of coordinator 0 peaked at 93, 97 and 106 MB in the three thirds, and its disk use rose by 64 MB in the last. Both are within the limits |
 | The same with 4 bits and the default threads, seed 9202 | a479566 | No violation in 8,150 answers and 1,630,919 tokens. The memory of coordinator 0 stayed at 54 to 55 MB, and its disk use rose as above |
+
+## The checks of version 0.5.0
+
+Commit 6df61465 had 26 recordings, with 2,838 requests and 253,982 tokens. None had a lost request, a false exclusion, or a wrong token that no audit flagged.
+They found one defect of availability, which is open: [a restarted peer refuses a valid continuation](bugs/restarted-peer-refuses-continuation.md) for up to 0.5 s.
+
+### New promises
+
+| Check | What the record must show |
+|---|---|
+| Events | In `/v1/responses` and `/v1/messages`, ids count events across resumptions, and an id names the same event on every replica. The text is that of the stored tokens, which P1 compares with the reference of the equivalent chat |
+| Library | No search gets an older revision than an earlier one, and all replicas find the same passages. The chats start with those passages, for three end users |
+| Batches | One id for a repeated upload or creation, and no 404. Each line has one result, in order, with the reference's tokens |
+| Audits | Every answer with a token ends as `passed` or `failed`. Only wrong ones fail, and only if a coordinator miscomputes. Their corrections are right, a required audit delivers no wrong token, and only the faulty coordinator is in quarantine. About every fourth receipt is checked by `codedlm verify` |
+| Demotion | A starved or lossy coordinator leaves the state `ready` during its fault, and returns to it |
+| Remediation | The status has the expected takeovers, probations and re-encodings, and no others |
+| P1 to P3 | They now include flex requests, required audits, and streams that continue at a peer station |
+
+Each check rejects doctored records in `tests/tools/test_promise_check.py`. The real record of seed 211, with its failed audits rewritten as `passed`, had 36 violations of P1 and 6 of Audits.
+
+### Scenarios
+
+They are now kept, in `tests/tools/check_promises.py`. Only their control of processes comes from the load tool. The traffic lasts for 40 s, or until the faults have ended.
+
+```sh
+PROMISE_SEED=202 .venv/bin/pytest -s tests/tools/check_promises.py -k power_cuts
+build/bin/codedlm model generate --preset tiny --arithmetic-version 3 --seed 2 --output tiny3
+PROMISE_MODEL=$PWD/tiny3 PROMISE_SEED=215 .venv/bin/pytest -s tests/tools/check_promises.py -k power_cuts
+```
+
+| Scenario | n, k, f | Faults. All but `miscomputation` also have liars |
+|---|---|---|
+| `devices` | 11, 6, 2 | Stalls, and devices paused, killed or wiped, with a resident budget of 0. Then an outage past the refusal timeout |
+| `long_contexts` | 11, 6, 2 | The same faults within the budget, under 25 clients with about 4,000 tokens each. The budget is the default, and audits are off |
+| `wide_model` | 11, 6, 2 | The same on one layer of `13b`, with liars that are reinstated repeatedly. Then a paused coordinator and a killed leader |
+| `power_cuts` | 11, 6, 2 | All nodes killed twice, with 15% of the disk cache's files truncated or partly zeroed. An empty and a rolled-back coordinator disk |
+| `background_work` | 7, 4, 1 | On a mostly idle station with batches and flex requests: the leader killed, wiped and paused, and all nodes killed |
+| `miscomputation` | 7, 4, 1 | `codedlm-faulty-coordinator` of each kind, and kills of a device, an honest coordinator and all nodes |
+| `sick_coordinators` | 7, 4, 1 | An isolated coordinator, a leader with 5% of the time, 20% packet loss, a leader that reaches no device, and bit flips |
+| `reencoding_and_probation` | 7, 4, 1 | Two exclusions, a probation, a re-encoding with a kill of all nodes, a second lie, and the devices' return |
+| `random_faults` | 7, 4, 1 | Ten times in a row, a coordinator is paused, and then restarts with an empty or an old disk |
+| `spares` | 5, 2, 1 | A coordinator's and a device's board fail together, and a liar's is excluded. Three spares take over |
+| `dark_station` | 4, 2, 1 | The home station is killed twice, once together with the peer's leader, and then loses all devices |
+
+### Results
+
+Two scenarios at a time ran on 4 cores of an x86-64 machine with 32, beside other work. The load is that machine's load average at the start. The model was `tiny`, except in `wide_model`.
+Every recording of 6df61465 is listed.
+
+| Scenario | Arithmetic version | Seed | Load | Requests (refused) | Tokens | Failed audits | Largest gap under P6, s | Result |
+|---|---|---|---|---|---|---|---|---|
+| `devices` | 2 | 201 | 57 | 38 (11) | 3,298 | 0 | 1.34 | passed |
+| `devices` | 3 | 214 | 197 | 60 (11) | 5,035 | 0 | 0.45 | passed |
+| `power_cuts` | 2 | 202 | 57 | 136 | 12,854 | 0 |  | passed |
+| `power_cuts` | 3 | 215 | 211 | 112 | 10,490 | 0 |  | passed |
+| `background_work` | 2 | 203 | 130 | 18 | 1,422 | 0 |  | passed |
+| `background_work` | 3 | 216 | 211 | 11 | 1,545 | 0 |  | passed |
+| `miscomputation[always]` | 2 | 204 | 125 | 60 (3) | 5,092 | 3 |  | passed |
+| `miscomputation[always]` | 3 | 217 | 214 | 88 (1) | 7,339 | 4 |  | passed |
+| `sick_coordinators` | 2 | 205 | 136 | 211 | 21,421 | 0 |  | passed |
+| `sick_coordinators` | 3 | 218 | 201 | 194 | 18,141 | 0 |  | passed |
+| `reencoding_and_probation` | 2 | 206 | 147 | 175 | 15,056 | 0 |  | passed |
+| `reencoding_and_probation` | 3 | 219 | 203 | 134 | 15,100 | 0 |  | passed |
+| `spares` | 2 | 207 | 172 | 83 | 7,687 | 0 |  | passed |
+| `spares` | 3 | 220 | 149 | 73 | 5,682 | 0 |  | passed |
+| `dark_station` | 2 | 208 | 168 | 70 | 16,220 | 0 |  | **one wrong 403** |
+| `dark_station` | 3 | 221 | 134 | 60 | 17,408 | 0 |  | passed |
+| `wide_model` | 2 | 209 | 127 | 115 | 6,123 | 0 | 0.80 | passed |
+| `wide_model` | 3 | 222 | 115 | 117 | 6,147 | 0 | 0.40 | passed |
+| `miscomputation[rare]` | 2 | 210 | 126 | 62 | 6,683 | 1 |  | passed |
+| `miscomputation[rare]` | 3 | 223 | 109 | 48 (1) | 5,065 | 3 |  | passed |
+| `miscomputation[cache-blocks]` | 2 | 211 | 115 | 56 (1) | 4,513 | 7 |  | passed |
+| `miscomputation[cache-blocks]` | 3 | 224 | 109 | 72 (1) | 7,079 | 2 |  | passed |
+| `long_contexts` | 2 | 212 | 98 | 58 | 18,408 | 0 | 0.74 | passed |
+| `long_contexts` | 3 | 225 | 123 | 65 | 20,301 | 0 | 0.56 | passed |
+| `random_faults` | 2 | 213 | 110 | 329 | 7,029 | 0 |  | passed |
+| `random_faults` | 3 | 226 | 133 | 393 | 8,844 | 0 |  | passed |
+
+The requests include 1,006 of the two new APIs. There were also 430 lines of batches, 654 verified receipts and 37 streams at a peer. The refusals are those of the outage, and required audits
+that failed. Despite the load, no limit was missed. Outside P6's intervals, the largest token gap was 15.2 s in the outage, and otherwise 8.1 s, in `spares`.
+
+No metric shows merged lanes or the wavefront, so a build with two log lines ran `wide_model` earlier (seed 117). It merged 2,579 of 2,586 answer passes. In 18 of 24,660 gate-and-up results of a group,
+blocks had been made from a preview that differed from the checked result. Without the reinstatements (seed 116) there was no such case, because both liars were excluded first.
+
+These were not covered:
+
+- Separate machines. A kill keeps the page cache, so the only lost writes were the damaged files and the old disks.
+- Chats with tools or reasoning, a library that changes during the traffic, members' keys, the proxy, upgrades and model changes. Only their own tests cover them.
+- How soon a demotion takes effect. On this machine, starvation alone also demoted coordinators, so that check can pass for the wrong reason.
+
+### The first pass
+
+Seeds 101 to 129 ran on earlier commits while the scenarios were written. 24 passed, and the other five showed mistakes of the check:
+
+| Seed | Mistake |
+|---|---|
+| 103, 105 | The scenario waited for a coordinator in quarantine, or a device on probation, to become `ready` |
+| 105 | P5 took an idle device on probation, which is `excluded` in its next generation, for an honest one |
+| 110 | A required audit had ended a request before its wrong token, and the checker took the remaining prefix for a right answer that had failed |
+| 104 | At a load of 350, the faults outlasted the traffic, so no stream met the isolation |
+| 112 | The scenario waited for a coordinator whose bit flips had impaired it for 10 minutes, as documented. Its record was not checked |
+
+In seed 106, at a load of 350, a spare coordinator needed about 55 s to join the store. It started its copy again whenever it missed the heartbeats of a starved peer.

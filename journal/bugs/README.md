@@ -388,6 +388,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 ## Clients, the proxy and the pages
 
 - [calculation-notes-freeze-page](calculation-notes-freeze-page.md): A long unit froze the chat page, and two correct equations got a note
+- [restarted-peer-refuses-continuation](restarted-peer-refuses-continuation.md): For up to 0.5 s after a restart, a peer's coordinator answers a valid continuation with 403
 - [ask-alters-question](ask-alters-question.md): `ask` changed a question that starts and ends with a bracket
 - [ask-ignores-write-error](ask-ignores-write-error.md): `ask` reported a cut output as complete
 - [ask-interrupt-leaves-request-running](ask-interrupt-leaves-request-running.md): Ctrl-C before the acknowledgement left the request of `ask` running

@@ -1,5 +1,6 @@
 #include "coordinator/registry/registry_replica.h"
 
+#include <gtest/gtest-spi.h>
 #include <openssl/evp.h>
 
 #include <deque>
@@ -137,6 +138,23 @@ TEST_F(RegistryReplicaTest, ARestartedCoordinatorReportsItsPeersOnlyAfterReading
   RunFor(5);
   ASSERT_EQ(reported_registries_.size(), 1);
   EXPECT_TRUE(reported_registries_[0].GetRecords().at("station/south").is_revoked);
+}
+
+// Until the peers are reported, a call with a valid key and a peer's continuation gets status 403.
+TEST_F(RegistryReplicaTest, KnownIssueARestartedCoordinatorAcceptsKeysBeforeItReportsItsPeers) {
+  RunFor(5);
+  registries_[2].reset();
+  transports_[2].reset();
+  KillReplica(2);
+  reported_registries_.clear();
+  StartReplica(2);
+  StartRegistry(2);
+  for (int step = 0; step < 10'000 && !registries_[2]->FindUser(key_); ++step) RunFor(0.001);
+  ASSERT_EQ(registries_[2]->FindUser(key_), kUser);
+  const size_t report_count = reported_registries_.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report_count, 1), "report_count");
+  RunFor(0.5);
+  EXPECT_EQ(reported_registries_.size(), 1);
 }
 
 TEST_F(RegistryReplicaTest, OnlyAStationOfTheCooperativeGetsRecordsAndGetsThemOnce) {
