@@ -167,3 +167,17 @@ scripts/benchmark --model small --preset small --tokens 50 --prompt-scale 0.01 -
 
 As a test of false verdicts, six cluster tests at a time ran on four cores, six times the density of CI, while the machine's load average reached 250. Of 33 stations, 14 had a demotion for a lagging loop, and 3 closed streams for recurring stalls.
 Those three ran tests of node faults, which can leave a single ready peer to compare with. A lagging replica closed streams in 6, and that failed the one test of 80 that failed.
+
+## Two sequences of 25 faults
+
+Each sequence ran the link and store faults for 25 s each, with 14 boards, `small`, links of 100 Mbit/s and 25 streams. The station had four cores of a machine with a load average of 100 to 200, and builds shared them.
+A fault passes if it keeps half of the throughput and no token gap exceeds 5 s. All 105,253 tokens equalled the reference. The slow ports had gaps of 2.5 to 3.0 s.
+
+| Code | Passed | Miss | What the logs show |
+|---|---|---|---|
+| 6511efa3 with the change of d8ba1aa5 | 24 | 20% loss at the leader: 49% of the throughput | [A long hold time](bugs/hold-time-leaves-one-owner.md) left one owner |
+| 6df61465 | 22 | 20% loss at the leader: a gap of 16.8 s | The leader delayed a healthy follower's replica, which was demoted for 0.4 s. That moved the answers of both to the third coordinator, some of them [past their standbys](bugs/move-past-standby-recomputes.md). Recomputation probably caused the gaps |
+| | | A link is down for 0.6 s in 1.2: a gap of 9.8 s | When one of its connections timed out, the flapping coordinator planned to move a healthy owner's answers, and its demotion ended 0.5 s later. Four answers stalled 3 s after that. The cause is open |
+| | | The leader's etcd is paused: a gap of 5.8 s | The demotion came within 2 s, but four answers waited for 3 s more. The cause is open |
+
+The last two have no deterministic test yet, and none of the misses was repeated on idle cores. A fix to try for the second: a lag behind a suspect leader already starts no hold time, and it should move no answers either.
