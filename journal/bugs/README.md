@@ -453,6 +453,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [starved-bulk-tasks-exceed-memory](starved-bulk-tasks-exceed-memory.md): A saturated owner exceeded its memory
 - [broken-link-fills-devices](broken-link-fills-devices.md): A broken link between two coordinators made them reserve more memory than the devices have
 - [commit-budget-delays-last-token](commit-budget-delays-last-token.md): An exhausted commit budget delayed an answer's last token by seconds.
+- [disk-wait-hides-broken-link](disk-wait-hides-broken-link.md): A new owner that had just lost its devices waited for their disks, and was not demoted
 - [full-cache-pauses-healthy-station](full-cache-pauses-healthy-station.md): A station without any fault paused once its cache was full
 - [headers-fill-body-quota](headers-fill-body-quota.md): Uploads that had sent only headers used up the quota of bodies
 - [hosted-batch-blocks-local-user](hosted-batch-blocks-local-user.md): Another station's batch kept a station's own user waiting for memory

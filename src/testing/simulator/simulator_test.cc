@@ -212,6 +212,13 @@ TEST_F(SimulatorTest, CoordinatorWithoutTheStoreDoesNotBlockAReencoding) {
   }
 }
 
+// An answer moves to coordinator 2 just after its link to the devices has failed. It waits for
+// their disks without a round, so nothing demotes its owner.
+TEST_F(SimulatorTest, KnownIssueWaitForDisksHidesTheBrokenLinkOfANewOwner) {
+  const std::string violation = simulator_.RunScenario(GenerateScenario(20'460'000'433)).violation;
+  EXPECT_THAT(violation, ::testing::ContainsRegex("^liveness .* waited 3[0-9]{3} ms for a token"));
+}
+
 TEST_F(SimulatorTest, RemediationLosesNothingUnderAnyOtherFault) {
   std::vector<uint64_t> seeds(kSeedsPerProfile);
   std::iota(seeds.begin(), seeds.end(), kFirstAttritionSeed);

@@ -1,0 +1,9 @@
+# A wait for disks hides the broken link of a new owner
+
+- **Found by.** The simulator, in seed 20460000433 at 6df61465.
+- **How it showed.** A client waited 3,709 ms for a token beside a sick coordinator, against the simulator's limit of 3,150 ms. No token was wrong.
+- **Cause.** Coordinator 2's link to the devices flapped. It was idle and ready when the link failed again, and the balancer moved an answer to it 0.3 s later. The session asked the devices to load its
+  blocks from their disks. A temporary log line showed it waiting for all nine from then until they counted as unavailable, 3 s after the failure. That wait opens no round, and only slow rounds demote
+  a coordinator whose store and processor work. At the link's first failure, with open rounds, the demotion took 1.1 s.
+- **Open.** It was found after the last product change. The gap is bounded by the devices' 3 s timeout and the handover's 1 s. A fix could count unanswered pings during such a wait as a slow round.
+- **Test.** `SimulatorTest.KnownIssueWaitForDisksHidesTheBrokenLinkOfANewOwner`. It replays the seed, so a change of timing can require another one.
