@@ -472,6 +472,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [move-precedes-standby-state](move-precedes-standby-state.md): An answer returned to a coordinator with a slow port before its state had arrived there, and waited up to 23 s
 - [moves-cancel-cache-round-timeout](moves-cancel-cache-round-timeout.md): A request whose cache needed a withholding device moved between owners, and could be refused within the fault budget.
 - [partitioned-owner-pins-devices](partitioned-owner-pins-devices.md): An owner that was cut off from the other coordinators kept its blocks pinned, and the others paused and refused requests.
+- [residency-wait-never-ends](residency-wait-never-ends.md): A prompt waited forever for cached blocks that evicted each other
+- [repair-waits-for-withheld-share](repair-waits-for-withheld-share.md): A repair waited for a withheld share until its request was refused
 - [paused-leader-blocks-audits](paused-leader-blocks-audits.md): A paused leader kept a follower from the store, and a required audit timed out
 - [paused-coordinator-fills-devices](paused-coordinator-fills-devices.md): With one coordinator paused, the finished requests in its cache kept the others from storing blocks
 - [paused-coordinator-holds-device-cache](paused-coordinator-holds-device-cache.md): The blocks of a paused coordinator filled the devices, and the others refused admitted requests

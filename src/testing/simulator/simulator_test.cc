@@ -219,6 +219,18 @@ TEST_F(SimulatorTest, KnownIssueWaitForDisksHidesTheBrokenLinkOfANewOwner) {
   EXPECT_THAT(violation, ::testing::ContainsRegex("^liveness .* waited 3[0-9]{3} ms for a token"));
 }
 
+// The prompt's two cached blocks evict each other, and each load extends its wait.
+TEST_F(SimulatorTest, KnownIssuePromptWaitsForBlocksThatNeverBecomeResidentTogether) {
+  EXPECT_THAT(simulator_.RunScenario(GenerateScenario(460'002'092)).violation,
+              ::testing::HasSubstr("a new request did not finish"));
+}
+
+// After a power cut, a quorum of the blocks' shares needs a device that withholds them.
+TEST_F(SimulatorTest, KnownIssueRepairWaitsForAWithheldShareUntilTheRefusal) {
+  EXPECT_THAT(simulator_.RunScenario(GenerateScenario(20'460'001'919)).violation,
+              ::testing::HasSubstr("fewer than 5 devices are storing the attention cache"));
+}
+
 TEST_F(SimulatorTest, RemediationLosesNothingUnderAnyOtherFault) {
   std::vector<uint64_t> seeds(kSeedsPerProfile);
   std::iota(seeds.begin(), seeds.end(), kFirstAttritionSeed);
