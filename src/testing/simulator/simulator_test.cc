@@ -221,6 +221,9 @@ TEST_F(SimulatorTest, KnownIssueWaitForDisksHidesTheBrokenLinkOfANewOwner) {
 
 // The prompt's two cached blocks evict each other, and each load extends its wait.
 TEST_F(SimulatorTest, KnownIssuePromptWaitsForBlocksThatNeverBecomeResidentTogether) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "60 s of repeated fetches take minutes under a sanitizer";
+#endif
   EXPECT_THAT(simulator_.RunScenario(GenerateScenario(460'002'092)).violation,
               ::testing::HasSubstr("a new request did not finish"));
 }
