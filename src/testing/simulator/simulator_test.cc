@@ -234,6 +234,12 @@ TEST_F(SimulatorTest, KnownIssueRepairWaitsForAWithheldShareUntilTheRefusal) {
               ::testing::HasSubstr("fewer than 5 devices are storing the attention cache"));
 }
 
+// Repeated weight rounds succeed, and every cache round fails.
+TEST_F(SimulatorTest, KnownIssueRepeatedRecomputationsAreNoPauseOfTheStation) {
+  EXPECT_THAT(simulator_.RunScenario(GenerateScenario(460'003'691)).violation,
+              ::testing::HasSubstr("the station reports no pause"));
+}
+
 TEST_F(SimulatorTest, RemediationLosesNothingUnderAnyOtherFault) {
   std::vector<uint64_t> seeds(kSeedsPerProfile);
   std::iota(seeds.begin(), seeds.end(), kFirstAttritionSeed);
