@@ -364,6 +364,9 @@ bool SessionTable::AwaitResidency(Session& session) {
     session.residency_timeout_tick = 0;
   } else if (previous_count == 0 || byte_count < previous_count) {
     session.residency_timeout_tick = devices_.GetTick() + kResidencyTimeoutTicks;
+  } else {
+    // Blocks that evict each other make no progress, so only a new minimum extends the wait.
+    session.non_resident_bytes = previous_count;
   }
   return devices_.GetTick() < session.residency_timeout_tick;
 }

@@ -219,13 +219,10 @@ TEST_F(SimulatorTest, KnownIssueWaitForDisksHidesTheBrokenLinkOfANewOwner) {
   EXPECT_THAT(violation, ::testing::ContainsRegex("^liveness .* waited 3[0-9]{3} ms for a token"));
 }
 
-// The prompt's two cached blocks evict each other, and each load extends its wait.
-TEST_F(SimulatorTest, KnownIssuePromptWaitsForBlocksThatNeverBecomeResidentTogether) {
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-  GTEST_SKIP() << "60 s of repeated fetches take minutes under a sanitizer";
-#endif
-  EXPECT_THAT(simulator_.RunScenario(GenerateScenario(460'002'092)).violation,
-              ::testing::HasSubstr("a new request did not finish"));
+// The prompt's cached blocks evict each other, which must not extend its wait for them.
+TEST_F(SimulatorTest, PromptRunsAlthoughItsBlocksNeverBecomeResidentTogether) {
+  for (const uint64_t seed : {460'002'092ULL, 40'460'000'892ULL})
+    EXPECT_EQ(simulator_.RunScenario(GenerateScenario(seed)).violation, "") << "seed " << seed;
 }
 
 // After a power cut, a quorum of the blocks' shares needs a device that withholds them.
