@@ -475,6 +475,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [residency-wait-never-ends](residency-wait-never-ends.md): A prompt waited forever for cached blocks that evicted each other
 - [repair-waits-for-withheld-share](repair-waits-for-withheld-share.md): A repair waited for a withheld share until its request was refused
 - [recomputations-hide-pause](recomputations-hide-pause.md): An answer recomputed its cache until its refusal, and the station reported no pause
+- [quarantine-hides-pause](quarantine-hides-pause.md): A station with a coordinator in quarantine reported no pause
 - [paused-leader-blocks-audits](paused-leader-blocks-audits.md): A paused leader kept a follower from the store, and a required audit timed out
 - [paused-coordinator-fills-devices](paused-coordinator-fills-devices.md): With one coordinator paused, the finished requests in its cache kept the others from storing blocks
 - [paused-coordinator-holds-device-cache](paused-coordinator-holds-device-cache.md): The blocks of a paused coordinator filled the devices, and the others refused admitted requests

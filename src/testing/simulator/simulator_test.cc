@@ -231,9 +231,17 @@ TEST_F(SimulatorTest, KnownIssueRepairWaitsForAWithheldShareUntilTheRefusal) {
               ::testing::HasSubstr("fewer than 5 devices are storing the attention cache"));
 }
 
-// Repeated weight rounds succeed, and every cache round fails.
+// More than f devices lie so that some rounds succeed, but no answer advances.
 TEST_F(SimulatorTest, KnownIssueRepeatedRecomputationsAreNoPauseOfTheStation) {
-  EXPECT_THAT(simulator_.RunScenario(GenerateScenario(460'003'691)).violation,
+  for (const uint64_t seed : {460'003'691ULL, 20'460'004'424ULL}) {
+    EXPECT_THAT(simulator_.RunScenario(GenerateScenario(seed)).violation,
+                ::testing::HasSubstr("the station reports no pause"));
+  }
+}
+
+// Seven of nine devices are excluded, and coordinator 1 is in quarantine.
+TEST_F(SimulatorTest, KnownIssueQuarantineHidesThePauseOfTheStation) {
+  EXPECT_THAT(simulator_.RunScenario(GenerateScenario(40'460'001'982)).violation,
               ::testing::HasSubstr("the station reports no pause"));
 }
 
