@@ -84,6 +84,24 @@ without being killed, and the fixture searches the logs.
 A failure of our own: each station takes about 400 MB, mostly etcd's preallocated logs, and the first
 run of 63 tests left 13 GB behind. Stations of passed tests are now deleted.
 
+### Tests that depended on the machine's speed
+
+Two full runs on 32 cores had each failed in one cluster test, both times because the machine was fast. The cluster tests were then read for races, and run
+on 10 shared cores with 7 to 10 workers, at a load average of 60 to 290.
+
+| Test | Found by | Cause | Change |
+|---|---|---|---|
+| `test_spares_take_over_a_device_and_only_a_secured_one_a_coordinator` | A full run | [Two actions in one second](bugs/actions-of-one-second-misordered.md) | The product orders them by revision |
+| `test_interrupted_station_key_commands_can_be_repeated` | Load; then in 6 of 8 runs | The killed creation committed after the revocation had read its revision. The test ignored the resulting 409 | It repeats the revocation once after that conflict, and checks its result. 10 of 10 runs passed |
+| `test_every_kind_of_request_passes_its_audit` | Load | Its submission got no request id, while the log shows a starved coordinator that was demoted for its replica | `fetch_json` and `call_api` repeat a 503 that names a demotion. Calls through `send_request` can still fail that way |
+| `test_rebuilt_shares_carry_the_sessions` | Load | [A move past the standby](bugs/move-past-standby-recomputes.md) | All coordinators are drained, so a demotion moves no request |
+| `test_sdks_continue_through_the_proxy_when_their_coordinator_fails` | Reading | Its 400 tokens could end before it stopped the devices | The devices are throttled until the kill |
+| `test_failed_answer_is_shown_beside_the_right_one_with_its_receipt` | Reading | It had about 2 s to export the answer before the page polled the audit | The polls are blocked until the reload |
+| `test_published_smollm2_files_match_hugging_face` | A run | The hub's mirror answered 404 for that model | It is skipped after a 403 or 404. A new test compares GPT-2's files, which have no chat template |
+
+A second reader (a model) also compared changed unit tests with their predecessors. The tests of prompt passes beside answers, `EngineDeviceMemoryTest` and `RoundServerTest` are as strict.
+The simulator's check for false memory damage skipped whole seed ranges. It now skips only seeds with a bit flip, code damage or a miscomputing coordinator. Without that exception, 43 of 170 audit seeds fail.
+
 ## Load tool
 
 It uses a thread and a blocking `http.client` connection per client. asyncio has no HTTP client in the
