@@ -5,7 +5,7 @@ the [fix of a hang](bugs/residency-wait-never-ends.md) that these checks found, 
 
 | Check | Commit | Result | CPU, min |
 |---|---|---|---|
-| `scripts/test-seeds 460000000 100000` | 33,200 seeds at 6df61465, and 28,600 further ones at e12498f1 | Time ran out after 61,800 seeds with 11,371,627 checked tokens. Ten failed, none with a wrong token or a loss | About 0.28 s for each seed |
+| `scripts/test-seeds 460000000 100000` | 33,200 seeds at 6df61465, and 66,800 further ones at e12498f1 | 100,000 seeds with 18,835,568 checked tokens. 12 failed, none with a wrong token or a loss | About 0.28 s for each seed |
 | Seed 151017498 | 6df61465 | Passed | |
 | Store seeds 2,000,000 to 2,004,999 | 6df61465 | Passed | |
 | `./test mutations` | 6df61465 | All 142 were detected, and at e12498f1 that of its fix | 51 |
@@ -24,6 +24,7 @@ the [fix of a hang](bugs/residency-wait-never-ends.md) that these checks found, 
 | 20460001919 | [A refusal within the fault budget](bugs/repair-waits-for-withheld-share.md) | Open |
 | 460003691, 6460006199, 20460004424 | [No reported pause beside more than f liars](bugs/recomputations-hide-pause.md) | Open |
 | 40460001982 | [No reported pause beside a quarantine](bugs/quarantine-hides-pause.md) | Open |
+| 20460012707, 5460002901 | A token gap of over 3 s, or no reported pause, as in the rows above. Their causes were not examined | Open |
 
 ## ThreadSanitizer
 

@@ -14,7 +14,7 @@ scripts/benchmark --model /tmp/13b --seed 90302 --stalls per-second --tokens 400
 
 ## The table
 
-This is the run with seed 90302 at 6df61465, the one with the least interference from the host. It computed 5,013 prompt tokens and 10,000 answer tokens.
+This is the run with seed 90302 at 6df61465, the only one that was profiled. The other two took 408 and 303 s. It computed 5,013 prompt tokens and 10,000 answer tokens.
 
 | Question | Measure | Result |
 |---|---|---|
@@ -62,9 +62,16 @@ System call entry and `epoll` count as waiting, so sending is a little too low. 
 
 The versions alternated, with one other run before the second of 0f04fac. The new version kept its files on disk, and the old one in memory, because the disk held only one set of shards.
 
-COMPARISON
+| Seed | p99 at 6df61465, s | p99 at 0f04fac, s | Ratio | Rate of the devices' kernels after each run, tokens/s | The host's withheld CPU time in each, by samples of 20 s |
+|---|---|---|---|---|---|
+| 90301 | 408 | 341 | 1.20 | 146; not noted | Up to 7%; up to 2% |
+| 90302 | 370 | 350 | 1.06 | 153; not noted | Up to 1%; up to 2% |
+| 90303 | 303 | 411 | 0.74 | 171; 135 | Up to 1%; up to 3% |
 
-A full `peak` of 0f04fac, on another such machine, had a p99 of 501 s and took 1,572 s, against a limit of 642 s; every token equalled the reference. Its first burst there took 333 s. The host then began to withhold a quarter of the CPU time,
+**These runs show no gain: the means are 360 and 367 s, against a target of 0.7 times.** The host's state changes a run more than the version does, so they cannot exclude a gain or a loss of a fifth.
+In the second pair, which had the most similar conditions, the new version was slower, mostly until the last first token: 106 against 91 s. The gains of [shorter windows on an idle Zen 3](closing-measurements.md) are therefore unconfirmed for the whole job.
+
+A full `peak` of 0f04fac, on another such machine, had a p99 of 501 s and took 1,572 s, against a limit of 642 s for its links; every token equalled the reference. Its first burst there took 333 s. The host then began to withhold a quarter of the CPU time,
 so that machine was given up, with the new version's runs on it. Its warm-up there had token gaps of up to 9 s. **The new version has no full `peak`.**
 
 ## What the table suggested, and what that gained
@@ -75,7 +82,7 @@ No resource is busy for more than 68% of the time, so the nodes mostly wait for 
 
 **Not merging** removes the wait for other owners, and halves the number of rounds.
 
-The Zen 3 figures are tokens/s of 12 layers on an otherwise idle machine, as means of 3 to 8 windows, with standard errors of 1 to 8. The Zen 4 machine was the shared one above, at a time when its host withheld up to 7% of the CPU time.
+The Zen 3 figures are tokens/s of 12 layers on an otherwise idle machine, as means of 3 to 8 windows, with standard errors of 1 to 8. The Zen 4 machine was the shared one above, or one like it, whose host withheld 3 to 7% of the CPU time when that was sampled. The full burst without merging ran an earlier commit, and did not merge beside prompts either.
 
 | Load | Today | A spare share | Two | Not merged | Not merged, with a spare share |
 |---|---|---|---|---|---|
