@@ -64,8 +64,8 @@ The versions alternated, with one other run before the second of 0f04fac. The ne
 
 | Seed | p99 at 6df61465, s | p99 at 0f04fac, s | Ratio | Rate of the devices' kernels after each run, tokens/s | The host's withheld CPU time in each, by samples of 20 s |
 |---|---|---|---|---|---|
-| 90301 | 408 | 341 | 1.20 | 146; not noted | Up to 7%; up to 2% |
-| 90302 | 370 | 350 | 1.06 | 153; not noted | Up to 1%; up to 2% |
+| 90301 | 408 | 341 | 1.20 | 146; 158 | Up to 7%; up to 2% |
+| 90302 | 370 | 350 | 1.06 | 153; 162 | Up to 1%; up to 2% |
 | 90303 | 303 | 411 | 0.74 | 171; 135 | Up to 1%; up to 3% |
 
 **These runs show no gain: the means are 360 and 367 s, against a target of 0.7 times.** The host's state changes a run more than the version does, so they cannot exclude a gain or a loss of a fifth.
