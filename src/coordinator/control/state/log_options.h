@@ -27,6 +27,8 @@ struct AuditOptions {
   std::function<std::string(const Digest&)> sign_digest;  // May be empty.
   // A client that sends its requests one after the other does not leave the station idle.
   Duration idle_delay = std::chrono::seconds(2);
+  // An audit that has found no idle time for this long runs beside the answers.
+  Duration max_deferral_time = std::chrono::minutes(10);
 };
 
 struct RequestLogOptions {
@@ -37,6 +39,7 @@ struct RequestLogOptions {
 
   uint32_t coordinator_id = 0;
   uint32_t coordinator_count = 3;  // At most 32.
+  uint32_t generation = 0;         // Of this coordinator's certificate.
   uint32_t device_count = 0;
   uint32_t data_shard_count = 1;
   Digest model_digest{};
