@@ -194,9 +194,10 @@ class SupervisedEtcdStore final : public EtcdStore {
   }
 
   Result<std::string> AcceptLoss() override {
-    if (supervisor_) return supervisor_->AcceptLoss();
-    return MakeError(StatusCode::kUnavailable, "coordinator {} does not vote; ask one that does",
-                     options_.coordinator_id);
+    return supervisor_ ? supervisor_->AcceptLoss() : MakeNonVoterError();
+  }
+  Result<int64_t> IdentifyLoss() override {
+    return supervisor_ ? supervisor_->IdentifyLoss() : MakeNonVoterError();
   }
 
   void SaveGenerations(const std::vector<uint32_t>& generations) override {
@@ -207,6 +208,11 @@ class SupervisedEtcdStore final : public EtcdStore {
   }
 
  private:
+  Status MakeNonVoterError() const {
+    return MakeError(StatusCode::kUnavailable, "coordinator {} does not vote; ask one that does",
+                     options_.coordinator_id);
+  }
+
   // Returns whether a member may serve a call. If none may, `on_done` receives an error.
   template <typename T>
   bool CheckAccess(const Callback<T>& on_done) {

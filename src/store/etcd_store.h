@@ -42,6 +42,8 @@ class EtcdStore : public KeyValueStore {
   // of those. Fails with kConflict if nothing is lost, and with kUnavailable on a coordinator that
   // does not vote or while a voter is out of contact.
   virtual Result<std::string> AcceptLoss() = 0;
+  // Returns a number of 48 bits that differs for another loss. Fails if AcceptLoss would.
+  virtual Result<int64_t> IdentifyLoss() = 0;
 
   // Takes each coordinator's generation, by id, from the store's current content. A voter saves
   // them, because a replaced board can keep its successor from joining, and so the store from

@@ -31,6 +31,7 @@ class MemberSupervisor : private MemberContext {
   void CheckContent();
   void TransferLeadership(uint32_t successor_id);
   Result<std::string> AcceptLoss() { return trust_.AcceptLoss(); }
+  Result<int64_t> IdentifyLoss() { return trust_.IdentifyLoss(); }
   std::string GetWaitReason() const;
 
  private:

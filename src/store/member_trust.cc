@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "store/start_policy.h"
@@ -15,6 +16,7 @@ constexpr Duration kFirstBootWitnessTimeout = std::chrono::seconds(2);
 // After a pause or a partition, a peer's old states arrive first, and hide a working cluster.
 constexpr Duration kCurrentStateDelay = std::chrono::seconds(1);
 constexpr Duration kTrustSaveRetryDelay = std::chrono::seconds(2);
+constexpr size_t kLossIdBytes = 6;  // JavaScript is exact to 53 bits.
 
 std::string DescribeUndecidedFork(const EtcdOptions& options) {
   return fmt::format(
@@ -296,8 +298,7 @@ void MemberTrust::ReportFork(Marker kept_marker, Marker lost_marker) {
   PublishTrust();
 }
 
-Result<std::string> MemberTrust::AcceptLoss() {
-  const VoterStates voters = exchange_.GetVoterStates();
+Result<proto::StoreLoss> MemberTrust::FindAcceptableLoss(const VoterStates& voters) {
   if (CountVotersInContact(voters) < voters.size()) {
     return MakeError(StatusCode::kUnavailable,
                      "only {} of {} voting coordinators are in contact. Start the others, with an "
@@ -323,9 +324,26 @@ Result<std::string> MemberTrust::AcceptLoss() {
         "and run 'codedlm store accept-loss' if 'codedlm status' still asks for it",
         *holder_id);
   }
-  std::string description = DescribeLoss(*loss);
+  return *loss;
+}
+
+Result<int64_t> MemberTrust::IdentifyLoss() {
+  const VoterStates voters = exchange_.GetVoterStates();
+  CODEDLM_ASSIGN_OR_RETURN(const proto::StoreLoss loss, FindAcceptableLoss(voters));
+  Hasher hasher;
+  hasher.AddInteger(loss.kept_marker()).AddInteger(loss.lost_marker());
+  const Digest digest = hasher.AddInteger(FindEpoch(voters)).FinishDigest();
+  int64_t id = 0;
+  std::memcpy(&id, digest.data(), kLossIdBytes);
+  return id;
+}
+
+Result<std::string> MemberTrust::AcceptLoss() {
+  const VoterStates voters = exchange_.GetVoterStates();
+  CODEDLM_ASSIGN_OR_RETURN(const proto::StoreLoss loss, FindAcceptableLoss(voters));
+  std::string description = DescribeLoss(loss);
   // kept_marker counts only intact disks, but another disk can be the survivor too.
-  if (loss->kept_marker() == 0 && !FindLoss(voters)) {
+  if (loss.kept_marker() == 0 && !FindLoss(voters)) {
     description =
         "no disk is known to be intact. Any requests, new API keys, key revocations, exclusions "
         "and board replacements that the surviving disk lacks are lost";
@@ -336,7 +354,7 @@ Result<std::string> MemberTrust::AcceptLoss() {
   for (uint32_t id = 0; id < voters.size(); ++id) {
     if (IsRefutedByDevices(voters, id)) trust_.set_refuted_mask(trust_.refuted_mask() | (1U << id));
   }
-  trust_.set_loss_epoch(std::max(GetMarkerEpoch(loss->lost_marker()), FindEpoch(voters)) + 1);
+  trust_.set_loss_epoch(std::max(GetMarkerEpoch(loss.lost_marker()), FindEpoch(voters)) + 1);
   state_.set_accepted_epoch(trust_.loss_epoch());
   PublishTrust();
   exchange_.PublishState();

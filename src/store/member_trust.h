@@ -36,8 +36,11 @@ class MemberTrust : private MemberContext {
   // is lost or the operator must choose a disk, and with kUnavailable while a voter is out of
   // contact or NeedsDevicesForFork holds.
   Result<std::string> AcceptLoss();
+  Result<int64_t> IdentifyLoss();  // As in EtcdStore.
 
  private:
+  // Returns the loss that AcceptLoss would accept, or its error.
+  Result<proto::StoreLoss> FindAcceptableLoss(const VoterStates& voters);
   // Reads the devices again if the voters' states require it, and publishes their records.
   void UpdateDeviceRecords(const VoterStates& voters);
   // Whether there is an undecided fork, and too few devices have answered since it became known.
