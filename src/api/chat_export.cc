@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
+#include <cmath>
 
 #include "base/parameter_error.h"
 #include "base/utf8.h"
@@ -133,7 +134,9 @@ bool MatchesRenderedChat(const std::string& prompt, const RenderedChat& chat,
   const std::string messages = chat.text.substr(chat.first_question_offset);
   if (!prompt.ends_with(messages)) return false;
   const std::string header = boost::trim_copy(prompt.substr(0, prompt.size() - messages.size()));
+  // An earlier opening would be the start of the first question, which the export then lacks.
   return header.ends_with(delimiters.opening) &&
+         header.find(delimiters.opening) == header.size() - delimiters.opening.size() &&
          header.find(delimiters.closing) == std::string::npos;
 }
 
@@ -142,7 +145,75 @@ std::string FormatPromptExcerpt(std::string_view prompt, size_t end) {
   return FormatJson(Utf8Decoder().DecodeBytes(prompt.substr(start, end - start)));
 }
 
+Status CheckMemberNames(const Json& object, std::initializer_list<std::string_view> names) {
+  for (const auto& [name, value] : object.items()) {
+    if (std::ranges::count(names, name) == 0) {
+      return MakeError(StatusCode::kCorruption, "no receipt covers its member {}",
+                       AbbreviateJson(name));
+    }
+  }
+  return {};
+}
+
+// `body` is the replay body. The station rounds a fraction to fixed point, and lowers max_tokens to
+// what its context and memory allow.
+bool MatchesReplayBody(const Json& sampling, const Json& body) {
+  const auto get_excess = [&](const char* name) {
+    const Json& value = GetMember(sampling, name);
+    return value.is_number() ? value.get<double>() - body[name].get<double>() : -HUGE_VAL;
+  };
+  constexpr double kResolution = 1.0 / sampling::SamplingParameters::kOne;
+  return sampling.size() == 3 && std::abs(get_excess("temperature")) <= kResolution &&
+         std::abs(get_excess("top_p")) <= kResolution && get_excess("max_tokens") >= 0;
+}
+
+Status MakeMemberError(std::string_view name) {
+  return MakeError(StatusCode::kCorruption, "its '{}' differs from that of its receipt", name);
+}
+
 }  // namespace
+
+Status CheckExportedRequest(const Json& request) {
+  CODEDLM_RETURN_IF_ERROR(
+      CheckMemberNames(request, {"id", "seed", "model_digest", "sampling", "first_turn_index",
+                                 "completion_tokens", "request", "token_ids", "audit", "receipt"}));
+  const Json& receipt = request["receipt"];
+  const Json expected = {{"id", receipt["id"]},
+                         {"seed", receipt["request"]["seed"]},
+                         {"model_digest", receipt["model_digest"]},
+                         {"completion_tokens", receipt["token_ids"].size()},
+                         {"request", receipt["request"]},
+                         {"token_ids", receipt["token_ids"]}};
+  for (const auto& [name, expected_value] : expected.items()) {
+    const Json& value = GetMember(request, name);
+    if (!value.is_null() && value != expected_value) return MakeMemberError(name);
+  }
+  const Json& sampling = GetMember(request, "sampling");
+  if (!sampling.is_null() && !MatchesReplayBody(sampling, receipt["request"]))
+    return MakeMemberError("sampling");
+  // Another tab may have saved the receipt.
+  const Json& audit = GetMember(request, "audit");
+  if (!audit.is_null() && audit != "passed" && audit != "pending") return MakeMemberError("audit");
+  return {};
+}
+
+Status CheckExportedAnswer(const Json& turn) {
+  CODEDLM_RETURN_IF_ERROR(
+      CheckMemberNames(turn, {"question", "attachments", "passages", "reasoning", "answer",
+                              "outcome", "error", "requests"}));
+  const Json& requests = turn["requests"];
+  for (const auto& [name, receipt_name] :
+       {std::pair("answer", "text"), std::pair("reasoning", "reasoning_content")}) {
+    if (GetMember(turn, name) != JoinReceiptTexts(requests, requests.size(), receipt_name))
+      return MakeError(StatusCode::kCorruption, "its '{}' differs from that of its receipts", name);
+  }
+  const Json& outcome = GetMember(turn, "outcome");
+  const Json& finish_reason = requests.back()["receipt"]["finish_reason"];
+  // A turn is also incomplete if the station has refused its continuation.
+  if (outcome == "incomplete" && finish_reason == "length") return {};
+  if (outcome != finish_reason) return MakeMemberError("outcome");
+  return GetMember(turn, "error").is_null() ? Status() : MakeMemberError("error");
+}
 
 // The page removes a character that the limit has cut before it continues.
 std::string JoinReceiptTexts(const Json& requests, size_t request_count, const char* name) {

@@ -12,6 +12,13 @@
 
 namespace codedlm::api {
 
+// Fails unless each member of `request` agrees with its "receipt", which must be verified.
+Status CheckExportedRequest(const Json& request);
+
+// Fails unless the answer and the outcome of `turn` are those of its receipts. It has at least one
+// request, and each has a verified receipt.
+Status CheckExportedAnswer(const Json& turn);
+
 // Returns the member `name`, "text" or "reasoning_content", of the receipts of the first
 // `request_count` elements of the array `requests`, joined as the page joins them.
 std::string JoinReceiptTexts(const Json& requests, size_t request_count, const char* name);

@@ -18,51 +18,27 @@ namespace {
 struct VerifyOptions {
   std::filesystem::path file;
   std::filesystem::path model_directory;
-  std::filesystem::path ca_file;
+  std::vector<std::filesystem::path> ca_files;
   std::string system_prompt;
   size_t thread_count = GetAvailableCpuCount();
 };
 
-// An export repeats these members of a receipt, or has null for them.
-Status CheckRepeatedMembers(const Json& request, const Json& receipt) {
-  for (const char* name : {"id", "model_digest", "request", "token_ids"}) {
-    const Json& value = GetMember(request, name);
-    if (!value.is_null() && value != GetMember(receipt, name))
-      return MakeError(StatusCode::kCorruption, "its '{}' differs from that of its receipt", name);
-  }
-  return {};
-}
-
-// `turn` has at least one request, and each has a verified receipt.
-Status CheckExportedAnswer(const Json& turn) {
-  const Json& requests = turn["requests"];
-  for (const auto& [name, receipt_name] :
-       {std::pair("answer", "text"), std::pair("reasoning", "reasoning_content")}) {
-    if (GetMember(turn, name) != api::JoinReceiptTexts(requests, requests.size(), receipt_name))
-      return MakeError(StatusCode::kCorruption, "its '{}' differs from that of its receipts", name);
-  }
-  // A turn is also incomplete if the station has refused its continuation.
-  const Json& outcome = GetMember(turn, "outcome");
-  if (outcome == "incomplete" || outcome == requests.back()["receipt"]["finish_reason"]) return {};
-  return MakeError(StatusCode::kCorruption, "its 'outcome' differs from that of its receipt");
-}
-
 class ReceiptVerifier {
  public:
-  // An empty `authority_fingerprint` accepts every station.
+  // An empty `authority_fingerprints` accepts every station.
   ReceiptVerifier(const model::Model& model, text::TextCodec codec, size_t thread_count,
-                  std::string authority_fingerprint)
+                  std::set<std::string> authority_fingerprints)
       : model_(model),
         served_{model.GetName(), model.GetDigest(), std::move(codec)},
         pool_(thread_count),
-        authority_fingerprint_(std::move(authority_fingerprint)) {}
+        authority_fingerprints_(std::move(authority_fingerprints)) {}
 
   Status VerifyReceipt(const Json& object) {
     CODEDLM_ASSIGN_OR_RETURN(const api::Receipt receipt, api::ParseReceipt(object));
     CODEDLM_ASSIGN_OR_RETURN(const std::vector<uint32_t> ids, VerifyReceiptSignatures(receipt));
     CODEDLM_ASSIGN_OR_RETURN(const auto authority, station::ParseCertificates(receipt.authority));
     const std::string fingerprint = GetAuthorityFingerprint(*authority.front());
-    if (!authority_fingerprint_.empty() && fingerprint != authority_fingerprint_)
+    if (!authority_fingerprints_.empty() && !authority_fingerprints_.contains(fingerprint))
       return MakeError(StatusCode::kCorruption, "it is from another station than --ca-file");
     const coordinator::RequestRecord& request = receipt.request;
     CODEDLM_RETURN_IF_ERROR(api::CheckReceiptRequest(served_, request));
@@ -74,7 +50,7 @@ class ReceiptVerifier {
         "  Coordinators {} of the authority {} have signed it.{}\n",
         AbbreviateJson(request.id), FormatJson(request.spec.user), FormatJson(object["station"]),
         request.created_unix_seconds, request.answer.size(), fmt::join(ids, " and "), fingerprint,
-        authority_fingerprint_.empty() ? " Give --ca-file to check that authority." : "");
+        authority_fingerprints_.empty() ? " Give --ca-file to check that authority." : "");
     return {};
   }
 
@@ -92,13 +68,15 @@ class ReceiptVerifier {
                          AbbreviateJson(GetMember(request, "id")));
       }
       CODEDLM_RETURN_IF_ERROR(VerifyReceipt(receipt));
-      CODEDLM_RETURN_IF_ERROR(CheckRepeatedMembers(request, receipt));
+      CODEDLM_RETURN_IF_ERROR(api::CheckExportedRequest(request));
       if (!request_ids_.insert(FormatJson(receipt["id"])).second) {
         return MakeError(StatusCode::kCorruption, "the export repeats request {}",
                          AbbreviateJson(receipt["id"]));
       }
     }
-    CODEDLM_RETURN_IF_ERROR(CheckExportedAnswer(turn));
+    CODEDLM_RETURN_IF_ERROR(api::CheckExportedAnswer(turn));
+    if (turn["outcome"] == "incomplete")
+      fmt::print("  Turn {} is incomplete, and no receipt proves its error.\n", turn_index + 1);
     for (size_t index = 0; index < requests.size(); ++index) {
       CODEDLM_RETURN_IF_ERROR(
           api::CheckExportedPrompt(served_.codec, system_prompt, turns, turn_index, index));
@@ -142,7 +120,7 @@ class ReceiptVerifier {
   const model::Model& model_;
   coordinator::ServedModel served_;
   ThreadPool pool_;
-  std::string authority_fingerprint_;
+  std::set<std::string> authority_fingerprints_;
   std::optional<model::ReferenceGenerator> reference_;
   std::set<std::string> request_ids_;  // Of the turns so far.
 };
@@ -182,14 +160,14 @@ Status VerifyFile(const VerifyOptions& options) {
     return MakeError(StatusCode::kInvalidArgument,
                      "it is neither a receipt nor an export of the chat page");
   }
-  std::string fingerprint;
-  if (!options.ca_file.empty()) {
-    CODEDLM_ASSIGN_OR_RETURN(const auto authority, station::ReadCertificate(options.ca_file));
-    fingerprint = ReceiptVerifier::GetAuthorityFingerprint(*authority);
+  std::set<std::string> fingerprints;
+  for (const std::filesystem::path& path : options.ca_files) {
+    CODEDLM_ASSIGN_OR_RETURN(const auto authority, station::ReadCertificate(path));
+    fingerprints.insert(ReceiptVerifier::GetAuthorityFingerprint(*authority));
   }
   CODEDLM_ASSIGN_OR_RETURN(const model::Model model, model::Model::Open(options.model_directory));
   CODEDLM_ASSIGN_OR_RETURN(text::TextCodec codec, model::LoadTextCodec(model));
-  ReceiptVerifier verifier(model, std::move(codec), options.thread_count, fingerprint);
+  ReceiptVerifier verifier(model, std::move(codec), options.thread_count, fingerprints);
   return is_export ? VerifyExport(GetMember(root, "turns"), options.system_prompt, verifier)
                    : verifier.VerifyReceipt(root);
 }
@@ -198,8 +176,11 @@ CommandRegistration::Action DefineVerify(CLI::App& command) {
   auto options = std::make_shared<VerifyOptions>();
   command.add_option("FILE", options->file, "A receipt, or an export of the chat page")->required();
   command.add_option("--model", options->model_directory, "Model directory")->required();
-  command.add_option("--ca-file", options->ca_file,
-                     "The station's coordinator-ca.pem; without it, any station may have signed");
+  command
+      .add_option(
+          "--ca-file", options->ca_files,
+          "A station's coordinator-ca.pem; repeatable. Without it, any station may have signed")
+      ->allow_extra_args(false);
   command.add_option("--system-prompt", options->system_prompt,
                      "The station's system_prompt, if the chat template puts it into a question");
   command.add_option("--threads", options->thread_count, "Thread count; default: all CPUs")
