@@ -56,7 +56,7 @@ set(modules
   launcher
   device
   coordinator/generator coordinator/rounds coordinator/cache coordinator/control/state
-    coordinator/control/heartbeats coordinator/control/scheduling coordinator/control/audit
+    coordinator/control/heartbeats coordinator/control/audit coordinator/control/scheduling
     coordinator/control/log
     coordinator/provisioning coordinator/engine coordinator/fleet coordinator/health
     coordinator/remediation coordinator/models coordinator/registry coordinator/self_check

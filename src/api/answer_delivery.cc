@@ -27,7 +27,10 @@ void RecordDeliveryOnReceipt(ApiContext& context, const std::string& user,
                              net::HttpResponder& responder,
                              const coordinator::RequestRecord& request) {
   if (user != request.spec.user) return;
-  responder.SetDeliveryCallback([&log = context.log, id = request.id] { log.RecordDelivery(id); });
+  const bool shows_failed_audit = request.audit.state == coordinator::AuditState::kFailed;
+  responder.SetDeliveryCallback([&log = context.log, id = request.id, shows_failed_audit] {
+    shows_failed_audit ? log.RecordDelivery(id) : log.RecordAnswerDelivery(id);
+  });
 }
 
 // Writes a response of any length on the loop, in short slices and only as fast as the client

@@ -29,6 +29,7 @@ class MockRequestLog : public coordinator::RequestLog {
   MOCK_METHOD(void, GetKeyedRequest,
               (const coordinator::RequestSpec&, const std::string&, RequestCallback), (override));
   MOCK_METHOD(void, RecordDelivery, (const std::string&), (override));
+  MOCK_METHOD(void, RecordAnswerDelivery, (const std::string&), (override));
   MOCK_METHOD(void, CancelRequest, (std::string, RequestCallback), (override));
   MOCK_METHOD(coordinator::Subscription, SubscribeToRequest, (std::string, UpdateListener),
               (override));

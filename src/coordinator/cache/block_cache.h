@@ -170,6 +170,8 @@ class BlockCache final : private DeviceObserver {
   void SetLimits(uint32_t block_limit, uint32_t open_block_count);
   // Also purges the blocks whose provenance is revoked, here and on the devices.
   void EvictBlocks();
+  // Returns the resident budget without its configured limit.
+  uint64_t GetSpareBytes() const { return plan_.GetSpareBytes(metadata_bytes_, open_block_count_); }
   // Return the room for further resident blocks of sessions.
   uint64_t GetFreeResidentBytes() const;
   size_t CountFreeResidentBlocks() const {

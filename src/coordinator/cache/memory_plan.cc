@@ -76,8 +76,12 @@ uint32_t CountReservedBlocks(uint64_t token_count) {
 }
 
 uint64_t MemoryPlan::GetResidentBudget(uint64_t metadata_bytes, uint64_t open_block_count) const {
+  return std::min(resident_limit_bytes, GetSpareBytes(metadata_bytes, open_block_count));
+}
+
+uint64_t MemoryPlan::GetSpareBytes(uint64_t metadata_bytes, uint64_t open_block_count) const {
   const uint64_t used_bytes = write_back_bytes + metadata_bytes + open_block_count * session_bytes;
-  return std::min(resident_limit_bytes, SubtractSaturating(cache_bytes, used_bytes));
+  return SubtractSaturating(cache_bytes, used_bytes);
 }
 
 LoadEstimate MemoryPlan::EstimateLoad(uint64_t session_count, uint64_t token_count) const {

@@ -60,6 +60,8 @@ struct MemoryPlan {
   // Returns the resident budget of a coordinator that holds `metadata_bytes` and so many open
   // blocks.
   uint64_t GetResidentBudget(uint64_t metadata_bytes, uint64_t open_block_count) const;
+  // Returns that budget without resident_limit_bytes.
+  uint64_t GetSpareBytes(uint64_t metadata_bytes, uint64_t open_block_count) const;
   LoadEstimate EstimateLoad(uint64_t session_count, uint64_t token_count) const;
   // Returns the most tokens, prompt and answer together, that one request can have.
   uint64_t GetMaxSessionTokenCount() const;

@@ -20,7 +20,6 @@ class EngineReplayTest : public EngineFixture {
     GetAuditor().UpdateReplays(
         {.started_jobs = {{.request_id = "answer",
                            .request = {job.tokens, job.parameters},
-                           .max_token_count = job.GetMaxTotalTokenCount(),
                            .is_required = is_required,
                            .on_progress = on_progress}},
          .appended_tokens = {{"answer", {answer.begin(), answer.begin() + token_count}}},
@@ -61,6 +60,7 @@ TEST_F(EngineReplayTest, SamplesEveryPositionWithoutTheCache) {
 }
 
 TEST_F(EngineReplayTest, StartsNoRoundWhileTheStationIsBusyAndKeepsItsProgress) {
+  resident_block_count_ = 0;
   ComputeAnswer();
   StartReplay(kAnswerLength - 1);
   WaitUntil([&] { return !samples_.empty(); });
@@ -111,6 +111,48 @@ TEST_F(EngineReplayTest, ReplayBeyondTheMemoryIsReportedAsImpossible) {
   jobs_["answer"] = {.tokens = MakePrompt(1, 4000), .prompt_token_count = 4000};
   StartReplay(0);
   EXPECT_TRUE(is_impossible_);
+}
+
+class EngineReplaySharingTest : public EngineFixture {
+ protected:
+  // The replay has no answer token, and a ceiling that no coordinator's memory could hold.
+  void StartReplay(const std::string& id, const std::string& user, size_t prompt_size) {
+    const auto on_progress = [this, id](const ReplayProgress& progress) {
+      EXPECT_FALSE(progress.is_impossible) << id;
+      if (!progress.samples.empty()) sampled_ids_.push_back(id);
+    };
+    engines_[1]->engine.UpdateReplays(
+        {.started_jobs = {{.request_id = id,
+                           .request = {MakePrompt(1, prompt_size), {.max_token_count = 1 << 20}},
+                           .user = user,
+                           .is_required = true,
+                           .on_progress = on_progress}}});
+  }
+
+  std::vector<std::string> sampled_ids_;
+};
+
+TEST_F(EngineReplaySharingTest, UsersTakeTurns) {
+  StartStation();
+  for (int index = 0; index < 4; ++index) StartReplay(std::to_string(index), "ana", 200);
+  StartReplay("other", "ben", 260);
+  WaitUntil([&] { return sampled_ids_.size() == 2; });
+  EXPECT_EQ(sampled_ids_, (std::vector<std::string>{"0", "other"}));
+}
+
+TEST_F(EngineReplaySharingTest, ShortReplayGetsMemoryBesideLongOnesThatHoldIt) {
+  const MemoryPlan plan =
+      *MakeMemoryPlan(model_.GetConfig(), code_, {kEngineCount, kMemoryBytes, kMemoryBytes, {}});
+  cache_bytes_[1] = 9 * (plan.session_bytes + 2 * plan.block.value_bytes);
+  StartStation();
+  for (int index = 0; index < 8; ++index)
+    StartReplay(std::to_string(index), "ana", 2 * model::kBlockPositions);
+  StartReplay("short", "ana", 3);
+  WaitUntil([&] { return std::ranges::count(sampled_ids_, "short") == 1; });
+  scheduler_.RunFor(std::chrono::seconds(2));
+  EXPECT_EQ(std::ranges::count(sampled_ids_, "7"), 0) << "the memory holds all long replays";
+  engines_[1]->engine.UpdateReplays({.stopped_ids = {"0", "1", "2", "3", "4", "5", "6", "short"}});
+  WaitUntil([&] { return std::ranges::count(sampled_ids_, "7") == 1; });
 }
 
 TEST_F(EngineReplayTest, DistrustedPeersSupplyNeitherBlocksNorSlices) {

@@ -23,10 +23,14 @@ ReplayRunner::ReplayRunner(EventLoop& loop, const LaneServices& services, LaneTu
       tokenize_(std::move(tokenize)),
       pipeline_(services, tuning, std::bind_front(&ReplayRunner::EndPass, this)) {}
 
+void ReplayRunner::Replay::DropSession() {
+  if (session) std::exchange(session, nullptr)->is_stopped = true;
+}
+
 void ReplayRunner::ApplyUpdate(ReplayUpdate update) {
-  std::erase_if(replays_, [&](const Replay& replay) {
+  std::erase_if(replays_, [&](Replay& replay) {
     const bool is_stopped = std::ranges::count(update.stopped_ids, replay.job.request_id) > 0;
-    if (is_stopped && replay.session) replay.session->is_stopped = true;
+    if (is_stopped) replay.DropSession();
     return is_stopped;
   });
   for (ReplayJob& job : update.started_jobs) AddReplay(std::move(job));
@@ -34,6 +38,16 @@ void ReplayRunner::ApplyUpdate(ReplayUpdate update) {
     const std::vector<TokenId>& tokens = update.appended_tokens[replay.job.request_id];
     replay.answer.insert(replay.answer.end(), tokens.begin(), tokens.end());
   }
+  std::erase_if(replays_, [&](Replay& replay) {
+    if (FitsMemory(replay.CountTokens())) return false;
+    replay.DropSession();
+    replay.job.on_progress({.is_impossible = true});
+    return true;
+  });
+  std::erase_if(last_chunk_numbers_, [&](const auto& entry) {
+    return std::ranges::none_of(
+        replays_, [&](const Replay& replay) { return replay.job.user == entry.first; });
+  });
   is_station_idle_ = update.is_station_idle;
   if (!is_station_idle_ && !is_pass_required_) pipeline_.AbandonPass();
   pipeline_.DropUnusedPass();
@@ -41,7 +55,9 @@ void ReplayRunner::ApplyUpdate(ReplayUpdate update) {
 }
 
 void ReplayRunner::AddReplay(ReplayJob job) {
-  if (!IsPossible(job)) return job.on_progress({.is_impossible = true});
+  const std::vector<TokenId>& prompt = job.request.prompt;
+  if (prompt.empty() || std::ranges::max(prompt) >= codec_.GetVocabularySize())
+    return job.on_progress({.is_impossible = true});
   Replay& replay = replays_.emplace_back();
   replay.job = std::move(job);
   replay.is_tokenized = !replay.job.source || !tokenize_;
@@ -56,12 +72,10 @@ void ReplayRunner::AddReplay(ReplayJob job) {
       }));
 }
 
-bool ReplayRunner::IsPossible(const ReplayJob& job) const {
-  const std::vector<TokenId>& prompt = job.request.prompt;
+bool ReplayRunner::FitsMemory(size_t token_count) const {
   // The metadata of an idle coordinator's unused blocks takes less than the last third.
-  return !prompt.empty() && std::ranges::max(prompt) < codec_.GetVocabularySize() &&
-         job.max_token_count <= codec_.GetContextLength() &&
-         ComputeBytes(job.max_token_count) <= plan_.cache_bytes / 3 * 2;
+  return token_count <= codec_.GetContextLength() &&
+         ComputeBytes(token_count) <= plan_.cache_bytes / 3 * 2;
 }
 
 uint64_t ReplayRunner::ComputeBytes(size_t token_count) const {
@@ -79,40 +93,82 @@ uint32_t ReplayRunner::CountMemoryUnits() const {
 }
 
 void ReplayRunner::HandleTick() {
+  // The configured limit on resident blocks is no shortage of memory.
+  const uint64_t margin_bytes = kMinFreeBlockCount * plan_.block.value_bytes;
+  const uint64_t spare_bytes = services_.cache.GetSpareBytes();
+  const bool is_memory_short =
+      spare_bytes < margin_bytes || (spare_bytes - margin_bytes < plan_.resident_limit_bytes &&
+                                     services_.cache.GetFreeResidentBytes() < margin_bytes);
   for (Replay& replay : replays_) {
-    if (replay.session && !replay.job.is_required && !is_station_idle_ &&
-        services_.cache.CountFreeResidentBlocks() < kMinFreeBlockCount) {
-      replay.session = nullptr;
-    }
+    if (!replay.job.is_required && !is_station_idle_ && is_memory_short) replay.DropSession();
   }
   StartPass();
 }
 
-std::vector<std::shared_ptr<Session>> ReplayRunner::PrepareSessions(bool is_required) {
-  uint64_t reserved_bytes = 0;
+uint64_t ReplayRunner::SumSessionBytes(bool is_required) const {
+  uint64_t bytes = 0;
   for (const Replay& replay : replays_) {
     if (replay.session && (replay.job.is_required || !is_required))
-      reserved_bytes += ComputeBytes(replay.job.max_token_count);
+      bytes += ComputeBytes(replay.CountTokens());
   }
-  std::vector<std::shared_ptr<Session>> sessions;
-  for (Replay& replay : replays_) {
-    if (replay.job.is_required != is_required || !replay.is_tokenized) continue;
-    if (!replay.session) {
-      const uint64_t bytes = ComputeBytes(replay.job.max_token_count);
-      if (reserved_bytes > 0 && reserved_bytes + bytes > plan_.cache_bytes / 3) continue;
-      reserved_bytes += bytes;
-      CreateSession(replay);
+  return bytes;
+}
+
+bool ReplayRunner::MayUseReserve(const Replay& replay) const {
+  return replay.job.is_required && std::ranges::none_of(replays_, [&](const Replay& other) {
+           return other.session && other.job.is_required && other.job.user == replay.job.user &&
+                  other.CountTokens() < 2 * replay.CountTokens();
+         });
+}
+
+// Replays share a third of the cache memory in their order of arrival. A further sixth is a reserve
+// for the growth of running answers, for other users, and for much shorter requests.
+void ReplayRunner::AssignMemory(bool is_required) {
+  uint64_t used_bytes = SumSessionBytes(is_required);
+  for (auto replay = replays_.rbegin(); replay != replays_.rend(); ++replay) {
+    const uint64_t bytes = ComputeBytes(replay->CountTokens());
+    if (is_required && replay->job.is_required && replay->session &&
+        used_bytes > std::max(bytes, plan_.cache_bytes / 2)) {
+      replay->DropSession();
+      used_bytes -= bytes;
     }
+  }
+  bool has_waiting_replay = false;
+  for (Replay& replay : replays_) {
+    if (replay.job.is_required != is_required || !replay.is_tokenized || replay.session) continue;
+    const uint64_t total_bytes = used_bytes + ComputeBytes(replay.CountTokens());
+    if (used_bytes == 0 || (!has_waiting_replay && total_bytes <= plan_.cache_bytes / 3) ||
+        (total_bytes <= plan_.cache_bytes / 2 && MayUseReserve(replay))) {
+      CreateSession(replay);
+      used_bytes = total_bytes;
+    } else {
+      has_waiting_replay = is_required;
+    }
+  }
+}
+
+std::vector<std::shared_ptr<Session>> ReplayRunner::PrepareSessions(bool is_required) {
+  AssignMemory(is_required);
+  std::vector<const Replay*> pending_replays;
+  for (Replay& replay : replays_) {
+    if (replay.job.is_required != is_required || !replay.session) continue;
     CachedSequence& sequence = *replay.session->sequence;
     // A token outside the vocabulary differs from its sample, so no later sample is needed.
     for (size_t index = replay.session->CountAnswerTokens();
-         index < replay.answer.size() && replay.answer[index] < codec_.GetVocabularySize() &&
-         sequence.GetTokens().size() < replay.job.max_token_count;
+         index < replay.answer.size() && replay.answer[index] < codec_.GetVocabularySize();
          ++index) {
       sequence.AppendToken(replay.answer[index]);
     }
-    if (sequence.GetPendingCount() > 0) sessions.push_back(replay.session);
+    if (sequence.GetPendingCount() > 0) pending_replays.push_back(&replay);
   }
+  // Users take turns. Each one's replays that fit one pass go first, because their clients wait for
+  // a few rows each.
+  std::ranges::stable_sort(pending_replays, {}, [&](const Replay* replay) {
+    return std::pair(is_required ? last_chunk_numbers_[replay->job.user] : 0,
+                     replay->session->sequence->GetPendingCount() > kMaxReplayRowCount);
+  });
+  std::vector<std::shared_ptr<Session>> sessions(pending_replays.size());
+  std::ranges::transform(pending_replays, sessions.begin(), &Replay::session);
   return sessions;
 }
 
@@ -134,13 +190,11 @@ void ReplayRunner::StartPass() {
   std::vector<std::shared_ptr<Session>> sessions = PrepareSessions(/*is_required=*/true);
   is_pass_required_ = !sessions.empty();
   if (!is_pass_required_ && is_station_idle_) sessions = PrepareSessions(/*is_required=*/false);
-  // The clients of started answers wait for a few rows each.
-  std::stable_partition(
-      sessions.begin(), sessions.end(), [](const std::shared_ptr<Session>& session) {
-        return session->sequence->GetComputedCount() >= session->job.prompt_token_count;
-      });
   std::vector<SessionChunk> chunks = FillPass(sessions, kMaxReplayRowCount, /*can_seal=*/true);
   if (chunks.empty()) return;
+  for (const SessionChunk& chunk : chunks)
+    last_chunk_numbers_[std::ranges::find(replays_, chunk.session, &Replay::session)->job.user] =
+        ++chunk_count_;
   integrity_.RecordStart(chunks);
   pipeline_.StartPass(std::move(chunks), {.is_bulk = true, .is_background = !is_pass_required_});
 }

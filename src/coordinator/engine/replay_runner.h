@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "coordinator/engine/integrity_monitor.h"
@@ -32,6 +34,9 @@ class ReplayRunner {
 
  private:
   struct Replay {
+    size_t CountTokens() const { return job.request.prompt.size() + answer.size(); }
+    void DropSession();
+
     ReplayJob job;
     std::vector<TokenId> answer;
     bool is_tokenized = false;
@@ -40,8 +45,13 @@ class ReplayRunner {
   };
 
   void AddReplay(ReplayJob job);
-  bool IsPossible(const ReplayJob& job) const;
+  bool FitsMemory(size_t token_count) const;
   uint64_t ComputeBytes(size_t token_count) const;
+  // Required replays disregard the memory of the others, which HandleTick frees.
+  uint64_t SumSessionBytes(bool is_required) const;
+  bool MayUseReserve(const Replay& replay) const;
+  // Creates and drops sessions. Each is charged for the tokens that its request has so far.
+  void AssignMemory(bool is_required);
   // Returns the sessions that have rows to compute, after giving memory to those that fit.
   std::vector<std::shared_ptr<Session>> PrepareSessions(bool is_required);
   void CreateSession(Replay& replay);
@@ -54,7 +64,9 @@ class ReplayRunner {
   IntegrityMonitor& integrity_;
   text::TextCodec codec_;
   SourceTokenizer tokenize_;
-  std::list<Replay> replays_;  // Oldest first.
+  std::list<Replay> replays_;                           // Oldest first.
+  std::map<std::string, uint64_t> last_chunk_numbers_;  // By user.
+  uint64_t chunk_count_ = 0;
   PassPipeline pipeline_;
   bool is_station_idle_ = false;
   bool is_pass_required_ = false;  // Of the running pass.

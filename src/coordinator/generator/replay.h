@@ -47,7 +47,7 @@ struct ReplayJob {
   TokenizedRequest request;
   std::string api_options;                      // As in RequestSpec.
   std::shared_ptr<const RequestSource> source;  // May be null.
-  uint32_t max_token_count = 0;                 // Of the prompt and the answer.
+  std::string user;                             // Users share the passes and the memory.
   bool is_required = false;  // A client waits for it, so it also runs beside answers.
   // Called on the engine's thread, first with `tokenized` alone.
   std::function<void(ReplayProgress)> on_progress;
@@ -59,7 +59,8 @@ struct ReplayUpdate {
   std::vector<ReplayJob> started_jobs;
   // By request id: further tokens of the answer. Each one gets the sample of its successor.
   std::map<std::string, std::vector<TokenId>> appended_tokens;
-  bool is_station_idle = false;  // Otherwise only required replays run.
+  // Also set while an audit has waited too long for idle time. Otherwise only required replays run.
+  bool is_station_idle = false;
 };
 
 }  // namespace codedlm::coordinator

@@ -39,15 +39,33 @@ void AuditTransaction::AddReport(const RequestEntry& entry, AuditReport report) 
     audit.released_token_count =
         std::max(audit.released_token_count, CountReleasableTokens(request));
   }
+  WriteVerdict(entry, std::move(request));
+}
 
+void AuditTransaction::UpdateVerdict(const RequestEntry& entry) {
+  if (CanChangeAudit(entry) &&
+      DecideVerdict(*entry.record, GetAuditorMask()).state != AuditState::kPending) {
+    WriteVerdict(entry, *entry.record);
+  }
+}
+
+bool AuditTransaction::CanChangeAudit(const RequestEntry& entry) const {
+  return !IsFull() && std::ranges::count(transaction_.puts, MakeAuditKey(entry.record->id),
+                                         &store::Transaction::Put::key) == 0;
+}
+
+uint64_t AuditTransaction::GetAuditorMask() const {
+  return ((uint64_t{1} << options_.coordinator_count) - 1) & ~uint64_t{state_.GetQuarantinedMask()};
+}
+
+void AuditTransaction::WriteVerdict(const RequestEntry& entry, RequestRecord request) {
+  AuditRecord& audit = request.audit;
   VerdictContext context{request.id, entry.spec_revision, revision_};
-  uint64_t auditor_mask = 0;
   for (uint32_t id = 0; id < options_.coordinator_count; ++id) {
-    if (!state_.IsQuarantined(id)) auditor_mask |= uint64_t{1} << id;
     context.trust_revisions.push_back(state_.GetTrustRevision(id));
     context.failure_counts.push_back(options_.self_check_failures->GetCount(id));
   }
-  const Verdict verdict = DecideVerdict(request, auditor_mask);
+  const Verdict verdict = DecideVerdict(request, GetAuditorMask());
   audit.state = verdict.state;
   ApplyVerdict(verdict, context, ledger_);
   if (audit.state == AuditState::kSkipped)
@@ -63,9 +81,7 @@ void AuditTransaction::AddReport(const RequestEntry& entry, AuditReport report) 
 }
 
 void AuditTransaction::SkipAudit(const RequestEntry& entry, std::string reason) {
-  const std::string key = MakeAuditKey(entry.record->id);
-  if (IsFull() || std::ranges::count(transaction_.puts, key, &store::Transaction::Put::key) > 0)
-    return;
+  if (!CanChangeAudit(entry)) return;
   AuditRecord audit = entry.record->audit;
   audit.state = AuditState::kSkipped;
   audit.reason = std::move(reason);
@@ -90,12 +106,13 @@ void AuditTransaction::AddCorrection(RequestRecord& request,
     return;
   }
   const Digest digest = Hasher().AddText("correction of ").AddText(request.id).FinishDigest();
+  // The faulty coordinator may be unknown and compute it too, so it always requires its audit.
   RequestRecord correction{.id = FormatHex(digest).substr(0, request.id.size()),
                            .spec = request.spec,
                            .model_digest = request.model_digest,
                            .created_unix_seconds = request.created_unix_seconds,
                            .audit = {.state = AuditState::kPending,
-                                     .is_required = request.audit.is_required,
+                                     .is_required = true,
                                      .correction_depth = request.audit.correction_depth + 1}};
   correction.spec.is_bound_to_connection = false;
   if (agreed_report && agreed_report->finding == AuditReport::Finding::kWrongPrompt) {

@@ -20,11 +20,18 @@ class AuditTransaction {
   bool IsFull() const;
   // Takes a pending audit at most once, and signs a confirmation.
   void AddReport(const RequestEntry& entry, AuditReport report);
-  // Does nothing if the transaction is full, or already changes this audit.
+  // These two do nothing if the transaction is full, or already changes this audit. UpdateVerdict
+  // decides a pending audit whose missing auditors are in quarantine or no longer configured.
+  void UpdateVerdict(const RequestEntry& entry);
   void SkipAudit(const RequestEntry& entry, std::string reason);
   store::Transaction Finish() &&;
 
  private:
+  bool CanChangeAudit(const RequestEntry& entry) const;
+  // Returns the coordinators that may report.
+  uint64_t GetAuditorMask() const;
+  // `request` is the record of `entry`, with any new report.
+  void WriteVerdict(const RequestEntry& entry, RequestRecord request);
   void SignReport(const RequestRecord& request, AuditReport& report);
   void AddCorrection(RequestRecord& request, const std::optional<AuditReport>& agreed_report);
   void WriteAudit(const RequestEntry& entry, const AuditRecord& audit);

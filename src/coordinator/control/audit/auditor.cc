@@ -99,9 +99,13 @@ void Auditor::ApplyLedger() {
 // The mirror shows a new request before any engine has it. Only the heartbeats show hosted jobs.
 // A batch can run for hours, so background requests do not count.
 bool Auditor::IsStationBusy() const {
+  const MaintenanceRecord& maintenance = mirror_.GetState().GetMaintenance();
   for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
-    const bool is_new = entry->assignment_revision == 0;
-    if (!entry->record->spec.is_background && (is_new || entry->assignment.owner_id)) return true;
+    const RequestRecord& request = *entry->record;
+    const bool is_starting = entry->assignment_revision == 0 &&
+                             !request.IsHeldByDrain(maintenance) &&
+                             !request.IsHeldByModelChange(maintenance);
+    if (!request.spec.is_background && (is_starting || request.owner_id)) return true;
   }
   return std::ranges::any_of(peers_.GetViews(), [](const CoordinatorView& view) {
     return std::ranges::any_of(view.report.generator.peer_stations,
@@ -118,20 +122,33 @@ Duration Auditor::GetWaitTime(const RequestEntry& entry) const {
 bool Auditor::IsOwnAudit(const RequestEntry& entry, bool may_substitute) const {
   const RequestRecord& request = *entry.record;
   if (!request.IsFinished() && !request.owner_id) return false;
-  const bool is_overdue =
-      may_substitute &&
-      GetWaitTime(entry) >
-          options_.refusal_timeout / 2 + options_.max_prefill_token_time * CountTokens(request);
+  // A substitute continues when the coordinator that it has replaced returns.
+  const bool is_continuing =
+      replays_.contains(request.id) && peers_.GetViews()[options_.coordinator_id].is_usable;
+  const Duration timeout =
+      options_.refusal_timeout / 2 + options_.max_prefill_token_time * CountTokens(request);
+  const bool is_overdue = is_continuing || (may_substitute && GetWaitTime(entry) > timeout);
   const std::vector<uint32_t> ids = ChooseAuditors(request, peers_.GetViews(), is_overdue);
   return std::ranges::count(ids, options_.coordinator_id) > 0;
 }
 
-std::vector<const RequestEntry*> Auditor::SelectRequests(bool is_idle) const {
+// Background requests yield to questions together with their audits.
+const RequestEntry* Auditor::FindDeferredAudit() const {
+  for (const auto& [order, entry] : mirror_.GetState().GetPendingAudits()) {
+    if (loop_.GetTime() - entry->finish_time < options_.audit.max_deferral_time) break;
+    if (!entry->IsWithheld() && IsOwnAudit(*entry, /*may_substitute=*/false)) return entry;
+  }
+  return nullptr;
+}
+
+std::vector<const RequestEntry*> Auditor::SelectRequests(bool is_idle,
+                                                         const RequestEntry* deferred) const {
   std::vector<const RequestEntry*> entries;
   for (const auto& [order, entry] : mirror_.GetState().GetWithheldRequests()) {
     if (IsUrgent(*entry) && IsOwnAudit(*entry, /*may_substitute=*/true)) entries.push_back(entry);
   }
-  std::ranges::copy(SelectIdleRequests(/*may_start=*/is_idle), std::back_inserter(entries));
+  std::ranges::copy(deferred ? std::vector{deferred} : SelectIdleRequests(/*may_start=*/is_idle),
+                    std::back_inserter(entries));
   return entries;
 }
 
@@ -163,8 +180,10 @@ std::vector<const RequestEntry*> Auditor::SelectIdleRequests(bool may_start) con
 void Auditor::UpdateReplays() {
   const TimePoint time = loop_.GetTime();
   if (IsStationBusy()) busy_time_ = time;
-  ReplayUpdate update{.is_station_idle = time - busy_time_ >= options_.audit.idle_delay};
-  const std::vector<const RequestEntry*> entries = SelectRequests(update.is_station_idle);
+  const bool is_idle = time - busy_time_ >= options_.audit.idle_delay;
+  const RequestEntry* deferred = is_idle ? nullptr : FindDeferredAudit();
+  ReplayUpdate update{.is_station_idle = is_idle || deferred != nullptr};
+  const std::vector<const RequestEntry*> entries = SelectRequests(is_idle, deferred);
   std::erase_if(replays_, [&](const auto& replay) {
     const bool is_selected =
         std::ranges::count(entries, mirror_.GetState().FindRequest(replay.first)) > 0;
@@ -178,7 +197,7 @@ void Auditor::UpdateReplays() {
     if (!replays_.contains(entry->record->id)) StartReplay(*entry, update);
     if (!replays_.contains(entry->record->id)) continue;
     AppendTokens(*entry->record, is_due, update);
-    if (update.is_station_idle && entry->record->IsFinished())
+    if ((update.is_station_idle || IsUrgent(*entry)) && entry->record->IsFinished())
       running_ids.push_back(entry->record->id);
   }
   if (std::exchange(is_idle_, update.is_station_idle) == update.is_station_idle &&
@@ -193,9 +212,7 @@ void Auditor::StartReplay(const RequestEntry& entry, ReplayUpdate& update) {
   if (!mirror_.VerifyRequest(entry)) return;
   const RequestRecord& request = *entry.record;
   Replay& replay = replays_[request.id];
-  // The crash ledger handles the crashes of an active request.
-  replay.results.is_impossible = request.IsFinished() && crashed_ids_.contains(request.id) &&
-                                 entry.run_record.crashes.crashes.empty();
+  replay.results.is_impossible = crashed_ids_.contains(kReplayIdPrefix + request.id);
   if (replay.results.is_impossible) return;
   const std::function<void(const ReplayProgress&)> on_progress = replay.guard.WrapCallback(
       [this, id = request.id](const ReplayProgress& progress) { HandleProgress(id, progress); });
@@ -204,8 +221,7 @@ void Auditor::StartReplay(const RequestEntry& entry, ReplayUpdate& update) {
        .request = {request.spec.prompt, request.spec.parameters},
        .api_options = request.spec.api_options,
        .source = request.spec.source,
-       .max_token_count = request.IsFinished() ? static_cast<uint32_t>(CountTokens(request))
-                                               : request.GetMaxTotalTokenCount(),
+       .user = request.spec.user,
        .is_required = IsUrgent(entry),
        .on_progress = [&loop = loop_, on_progress](ReplayProgress progress) {
          loop.PostTask([=, progress = std::move(progress)] { on_progress(progress); });
@@ -250,30 +266,29 @@ void Auditor::CommitReports() {
     }
     transaction.AddReport(*entry, report);
   }
-  if (peers_.IsAssigner()) SkipImpossibleAudits(transaction);
+  if (peers_.IsAssigner()) EndBlockedAudits(transaction);
   committer_.CommitTransaction(std::move(transaction).Finish());
 }
 
-void Auditor::SkipImpossibleAudits(AuditTransaction& transaction) const {
+void Auditor::EndBlockedAudits(AuditTransaction& transaction) const {
   const StationState& state = mirror_.GetState();
-  const Digest& model_digest = state.GetMaintenance().model_digest;
-  // The oldest requests are those of a former model.
+  const MaintenanceRecord& maintenance = state.GetMaintenance();
+  const auto has_lost_model = [&](const RequestRecord& request) {
+    if (maintenance.model_digest == kNoModel || request.model_digest == maintenance.model_digest)
+      return false;
+    // The engines keep the former model while it has active requests. No timeout ends the wait of a
+    // background request.
+    return !maintenance.is_switching_model ||
+           (request.spec.is_background &&
+            ChooseAuditors(request, peers_.GetViews(), /*is_overdue=*/true).empty());
+  };
   for (const auto& [order, entry] : state.GetPendingAudits()) {
-    if (transaction.IsFull() || model_digest == kNoModel ||
-        entry->record->model_digest == model_digest) {
-      break;
+    if (transaction.IsFull()) return;
+    if (has_lost_model(*entry->record)) {
+      transaction.SkipAudit(*entry, "the station changed its model before the answer was audited");
+    } else if (!entry->record->audit.reports.empty()) {
+      transaction.UpdateVerdict(*entry);
     }
-    transaction.SkipAudit(*entry, "the station changed its model before the answer was audited");
-  }
-  for (const auto& [order, entry] : state.GetWithheldRequests()) {
-    const RequestRecord& request = *entry->record;
-    // A background request waits for its turn, however long that takes.
-    if (!IsUrgent(*entry)) continue;
-    Duration timeout = options_.refusal_timeout;
-    if (!ChooseAuditors(request, peers_.GetViews(), /*is_overdue=*/true).empty())
-      timeout += 4 * options_.max_prefill_token_time * CountTokens(request);
-    if (GetWaitTime(*entry) > timeout)
-      transaction.SkipAudit(*entry, "no two coordinators have audited the answer in time");
   }
 }
 

@@ -16,7 +16,7 @@ namespace codedlm::coordinator {
 // It also applies the ledger's purges. All its durable state is in the store.
 class Auditor {
  public:
-  // Receives the ids of the replays that run in idle time, whenever they change.
+  // Receives the ids of the running replays, whenever they change.
   using ReplayListener = std::function<void(const std::vector<std::string>& request_ids)>;
 
   // The references outlive this object, and `loop` also outlives the engine.
@@ -42,15 +42,18 @@ class Auditor {
   Duration GetWaitTime(const RequestEntry& entry) const;
   // With `may_substitute`, it also takes a request whose two auditors are overdue.
   bool IsOwnAudit(const RequestEntry& entry, bool may_substitute) const;
+  // Returns this coordinator's oldest audit that has waited for max_deferral_time, or null.
+  const RequestEntry* FindDeferredAudit() const;
   // Returns the requests that this coordinator should replay, the most urgent first.
-  std::vector<const RequestEntry*> SelectRequests(bool is_idle) const;
+  std::vector<const RequestEntry*> SelectRequests(bool is_idle, const RequestEntry* deferred) const;
   std::vector<const RequestEntry*> SelectIdleRequests(bool may_start) const;
   void UpdateReplays();
   void StartReplay(const RequestEntry& entry, ReplayUpdate& update);
   void AppendTokens(const RequestRecord& request, bool is_due, ReplayUpdate& update);
   void HandleProgress(const std::string& id, ReplayProgress progress);
   void CommitReports();
-  void SkipImpossibleAudits(AuditTransaction& transaction) const;
+  // Ends the audits for which no further report can come.
+  void EndBlockedAudits(AuditTransaction& transaction) const;
 
   const RequestLogOptions& options_;
   EventLoop& loop_;
@@ -59,7 +62,7 @@ class Auditor {
   ReplayListener on_replays_changed_;
   Committer committer_;
   std::map<std::string, Replay> replays_;
-  std::set<std::string> crashed_ids_;  // Their replays have crashed this coordinator.
+  std::set<std::string> crashed_ids_;  // From this coordinator's crash reports.
   TimePoint busy_time_;                // When the station last had other work.
   TimePoint next_append_time_;
   bool is_idle_ = false;  // As the engine knows it.

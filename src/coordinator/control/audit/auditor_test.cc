@@ -27,7 +27,8 @@ struct FakeEngine final : GeneratorListener {
   void OnStatus(GeneratorStatus status) override {
     log->OnStatus(std::move(status));
     for (auto& [request_id, replay] : replays) {
-      if (!is_stuck && (is_idle || replay.job.is_required)) ComputeSamples(replay);
+      if (!is_stuck && request_id != waiting_id && (is_idle || replay.job.is_required))
+        ComputeSamples(replay);
     }
   }
   void OnAccusation(Accusation /*accusation*/) override {}
@@ -62,6 +63,7 @@ struct FakeEngine final : GeneratorListener {
   RequestLog* log = nullptr;
   std::shared_ptr<FailureCounts> failures;
   std::map<std::string, Replay> replays;
+  std::string waiting_id;  // Its replay gets no pass.
   bool is_idle = false;
   bool is_stuck = false;
   bool has_wrong_replays = false;
@@ -410,6 +412,200 @@ TEST_F(AuditorTest, FullBacklogRejectsItsLargestUserAndLosesNoAudit) {
   RunFor(70);
   EXPECT_EQ(GetLog(0).GetStationStatus().retained_request_count, 10);
   EXPECT_TRUE(AwaitReply(StartSubmission(0, MakeSpec(1, "ana"))).IsOk());
+}
+
+class WithheldAnswerTest : public AuditorTest {
+ protected:
+  void SetUp() override {
+    StartAuditingStation(station::AuditMode::kRequired);
+    SetEnginesStuck(true);
+  }
+
+  void SetEnginesStuck(bool is_stuck) {
+    for (FakeEngine& engine : engines_) engine.is_stuck = is_stuck;
+  }
+
+  // Returns the stream of a request that has its last token, and waits for its audit.
+  Stream& WithholdAnswer(const RequestSpec& spec) {
+    id_ = SubmitRequest(0, spec);
+    Stream& stream = OpenStream(2, id_);
+    EXPECT_TRUE(
+        RunUntil([&] { return GetLog(2).GetState().FindRequest(id_)->record->IsFinished(); }));
+    return stream;
+  }
+
+  void UpdateMaintenance(const MaintenanceControl::RecordUpdate& update) {
+    ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
+                  GetLog(0).UpdateMaintenanceRecord(update, on_done);
+                }).IsOk());
+  }
+
+  std::string id_;
+};
+
+TEST_F(WithheldAnswerTest, IsListedAsActiveAndRetainedFromItsRelease) {
+  const Stream& stream = WithholdAnswer(MakeSpec(5));
+  RunFor(30);
+  const StationStatus status = GetLog(2).GetStationStatus();
+  EXPECT_EQ(status.running_request_count, 1);
+  EXPECT_EQ(status.retained_request_count, 0);
+  EXPECT_FALSE(GetLog(2).ListRequests().at(0).is_unread);
+  const TimePoint release_time = scheduler_.GetTime();
+  SetEnginesStuck(false);
+  ASSERT_TRUE(RunUntil([&] { return stream.outcome.has_value(); }));
+  EXPECT_EQ(GetLog(2).GetStationStatus().running_request_count, 0);
+  EXPECT_EQ(GetLog(2).GetStationStatus().retained_request_count, 1);
+  EXPECT_GE(GetLog(2).GetState().FindRequest(id_)->finish_time, release_time);
+}
+
+TEST_F(WithheldAnswerTest, RevocationCancelsItBeforeTheCommandSucceeds) {
+  ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
+                GetLog(0).CommitCommand({"key"}, MakeKeyAddition(1), on_done);
+              }).IsOk());
+  const Stream& stream = WithholdAnswer(MakeSpec(5));
+  ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
+                GetLog(1).RevokeApiKey("user", {"key"}, on_done);
+              }).IsOk());
+  EXPECT_EQ(GetLog(1).GetStationStatus().running_request_count, 0);
+  SetEnginesStuck(false);
+  RunFor(5);
+  EXPECT_EQ(stream.outcome, RequestState::kCancelled);
+  EXPECT_THAT(stream.tokens, IsEmpty());
+  EXPECT_EQ(ReadRecord(id_).outcome_reason, kRevocationReason);
+}
+
+TEST_F(WithheldAnswerTest, AssignerCancelsItWhenItsConnectionIsGone) {
+  RequestSpec spec = MakeSpec(5);
+  spec.is_bound_to_connection = true;
+  WithholdAnswer(spec).subscription.reset();
+  RunFor(15);
+  EXPECT_EQ(ReadRecord(id_).state, RequestState::kCancelled);
+}
+
+TEST_F(WithheldAnswerTest, ClockStopsDuringADrainOfAPausedStation) {
+  const RequestSpec spec = MakeSpec(5);
+  const Stream& stream = WithholdAnswer(spec);
+  UpdateMaintenance([](MaintenanceRecord& record) { record.is_drained = true; });
+  SetPauseReason("too few devices");
+  RunFor(200);
+  EXPECT_THAT(stream.pause_reason, HasSubstr("drained"));
+  SetPauseReason("");
+  SetEnginesStuck(false);
+  ExpectFullAnswer(stream, spec);
+}
+
+TEST_F(WithheldAnswerTest, PauseIsReportedAndEndsInARefusal) {
+  const Stream& stream = WithholdAnswer(MakeSpec(500));
+  SetPauseReason("too few devices");
+  RunFor(10);
+  EXPECT_EQ(stream.pause_reason, "too few devices");
+  RunFor(55);
+  EXPECT_EQ(stream.outcome, RequestState::kRefused);
+}
+
+TEST_F(WithheldAnswerTest, TimeBehindOtherAuditsIsNoStall) {
+  const RequestSpec spec = MakeSpec(5);
+  const Stream& stream = WithholdAnswer(spec);
+  for (FakeEngine& engine : engines_) engine.waiting_id = id_;
+  SetEnginesStuck(false);
+  for (int count = 0; count < 10; ++count) {
+    SubmitRequest(0, MakeSpec(5, "other"));
+    RunFor(20);
+  }
+  for (FakeEngine& engine : engines_) engine.waiting_id.clear();
+  ExpectFullAnswer(stream, spec);
+}
+
+TEST_F(WithheldAnswerTest, ModelChangeWaitsForItsAuditBesideHeldRequests) {
+  RequestSpec spec = MakeSpec(5);
+  const Stream& stream = WithholdAnswer(spec);
+  RequestSpec flex_spec = MakeSpec(5);
+  flex_spec.is_background = true;
+  const Stream& flex_stream = WithholdAnswer(flex_spec);
+  RequestSpec held_spec = MakeSpec(5);
+  held_spec.prompt_model_digest = Digest{7};
+  UpdateMaintenance([](MaintenanceRecord& record) {
+    record.model_digest = Digest{7};
+    record.is_switching_model = true;
+  });
+  OpenStream(2, SubmitRequest(0, held_spec));
+  RunFor(5);
+  SetEnginesStuck(false);
+  ExpectFullAnswer(stream, spec);
+  ExpectFullAnswer(flex_stream, flex_spec);
+}
+
+TEST_F(AuditorTest, CorrectionShowsNoTokenBeforeItsAudit) {
+  StartAuditingStation();
+  engines_[0].wrong_answer_index = 0;
+  engines_[0].helper_mask = 0b010;
+  const RequestSpec spec = MakeSpec(5);
+  const std::string failed_id = SubmitRequest(0, spec);
+  RunFor(1);
+  engines_[0].helper_mask = 0;  // The failure separates the caches.
+  const std::string id = AwaitAudit(failed_id).audit.correction_id;
+  const Stream& stream = OpenStream(2, id);
+  ASSERT_TRUE(RunUntil([&] { return stream.outcome.has_value(); }));
+  EXPECT_EQ(stream.outcome, RequestState::kRefused);
+  EXPECT_THAT(stream.tokens, IsEmpty());
+  ExpectRightCorrection(ReadRecord(id), spec);
+}
+
+TEST_F(AuditorTest, LateReceiptOfAWrongAnswerLeavesItsFailureUnread) {
+  StartAuditingStation();
+  engines_[0].wrong_answer_index = 0;
+  const std::string id = AwaitAudit(SubmitRequest(0, MakeSpec(5))).id;
+  GetLog(2).RecordAnswerDelivery(id);
+  RunFor(1);
+  EXPECT_TRUE(GetLog(2).GetState().FindRequest(id)->AwaitsDelivery());
+  GetLog(2).RecordDelivery(id);
+  RunFor(1);
+  EXPECT_FALSE(GetLog(2).GetState().FindRequest(id)->AwaitsDelivery());
+}
+
+TEST_F(AuditorTest, CrashesOfItsOwnersDoNotSkipAnAudit) {
+  StartAuditingStation();
+  const std::string id = SubmitRequest(0, MakeSpec(4000));
+  std::set<uint32_t> crashed_ids;
+  for (uint64_t report_id = 1; crashed_ids.size() < 2; ++report_id) {
+    RunFor(3);
+    const uint32_t owner_id = ReadRecord(id).owner_id.value_or(0);
+    crash_reports_[owner_id].WriteReport(report_id);
+    KillReplica(owner_id);
+    RunFor(3);
+    StartAuditingReplica(owner_id);
+    crashed_ids.insert(owner_id);
+  }
+  RunFor(3);
+  EXPECT_EQ(AwaitAudit(id).audit.state, AuditState::kPassed);
+}
+
+TEST_F(AuditorTest, StationThatIsNeverIdleStillAudits) {
+  options_.audit.max_deferral_time = std::chrono::seconds(20);
+  StartAuditingStation();
+  const std::string long_id = SubmitRequest(0, MakeSpec(8000));
+  OpenStream(2, long_id);
+  const std::string id = SubmitRequest(0, MakeSpec(5));
+  RunFor(19);
+  EXPECT_EQ(ReadRecord(id).audit.state, AuditState::kPending);
+  RunFor(5);
+  EXPECT_EQ(ReadRecord(id).audit.state, AuditState::kPassed);
+  EXPECT_EQ(ReadRecord(long_id).state, RequestState::kRunning);
+  for (const FakeEngine& engine : engines_) EXPECT_FALSE(engine.is_idle);
+}
+
+TEST_F(AuditorTest, AuditEndsWhenItsLastMissingAuditorIsQuarantined) {
+  StartAuditingStation();
+  engines_[0].is_stuck = engines_[1].has_wrong_replays = true;
+  const std::string id = SubmitRequest(0, MakeSpec(5));
+  ASSERT_TRUE(RunUntil([&] {
+    return GetLog(2).GetState().FindRequest(id) != nullptr &&
+           GetLog(2).GetState().FindRequest(id)->record->audit.reports.size() == 2;
+  }));
+  engines_[1].has_wrong_replays = false;
+  engines_[0].wrong_answer_index = 0;
+  SubmitRequest(0, MakeSpec(5));
+  EXPECT_EQ(AwaitAudit(id).audit.state, AuditState::kFailed);
 }
 
 TEST_F(AuditorTest, SoleCoordinatorSkipsAuditsAndRejectsARequiredOne) {

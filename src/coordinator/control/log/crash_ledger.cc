@@ -57,8 +57,10 @@ void CrashLedger::SetRunningRequests(const std::vector<std::string>& request_ids
 }
 
 void CrashLedger::SetRunningReplays(const std::vector<std::string>& request_ids) {
-  if (options_.crash_reports != nullptr && !has_running_requests_)
-    options_.crash_reports->SetRunningRequests(request_ids);
+  if (options_.crash_reports == nullptr || has_running_requests_) return;
+  std::vector<std::string> replay_ids = request_ids;
+  for (std::string& id : replay_ids) id.insert(0, kReplayIdPrefix);
+  options_.crash_reports->SetRunningRequests(replay_ids);
 }
 
 bool CrashLedger::HasUncommittedCrash(const RequestEntry& entry) const {

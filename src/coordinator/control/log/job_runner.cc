@@ -29,8 +29,11 @@ std::map<std::string, uint32_t> CountCachedTokens(const StationState& state,
   auto position = finished.rbegin();
   for (size_t index = 0; index < std::min(finished.size(), kMaxComparedRequestCount); ++index) {
     const RequestRecord& earlier = *position++->second->record;
-    if (earlier.station_names.empty() || earlier.spec.cache_partition != spec.cache_partition)
+    // A correction must not prefer the station that has miscomputed its prompt.
+    if (earlier.station_names.empty() || earlier.spec.cache_partition != spec.cache_partition ||
+        earlier.audit.state == AuditState::kFailed) {
       continue;
+    }
     auto [end, earlier_end] = std::ranges::mismatch(spec.prompt, earlier.spec.prompt);
     if (earlier_end == earlier.spec.prompt.end()) {
       end =
@@ -83,7 +86,7 @@ void JobRunner::UpdateSuspension(const GeneratorStatus& status) {
     return PublishRunningRequests();
   }
   std::vector<std::string> ids;
-  for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests())
+  for (const auto& [order, entry] : mirror_.GetState().GetUnfinishedRequests())
     ids.push_back(entry->record->id);
   ReconcileJobs(std::move(ids));
 }

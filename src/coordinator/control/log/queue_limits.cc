@@ -14,7 +14,7 @@ namespace {
 std::vector<const RequestRecord*> ListWaitingRequests(
     const StationState& state, const PendingSubmissions& pending_submissions) {
   std::vector<const RequestRecord*> requests;
-  for (const auto& [order, entry] : state.GetActiveRequests()) {
+  for (const auto& [order, entry] : state.GetUnfinishedRequests()) {
     if (!entry->assignment.owner_id) requests.push_back(entry->record.get());
   }
   for (const auto& [id, request] : pending_submissions) {
@@ -32,7 +32,7 @@ void EraseAssignableRequests(const RequestLogOptions& options, const StationStat
   const bool has_usable_owner = std::ranges::any_of(views, &CoordinatorView::is_usable);
   for (const CoordinatorView& view : views)
     is_candidate.push_back(view.is_usable || !has_usable_owner);
-  for (const auto& [order, entry] : state.GetActiveRequests()) {
+  for (const auto& [order, entry] : state.GetUnfinishedRequests()) {
     const std::optional<uint32_t> owner_id = entry->assignment.owner_id;
     if (!owner_id || *owner_id >= views.size()) continue;
     loads.AddRequest(*owner_id, *entry->record);
@@ -59,6 +59,7 @@ void EraseAssignableRequests(const RequestLogOptions& options, const StationStat
 
 // Returns the bytes that the remaining tokens of an active request can add to EstimateRequestBytes.
 uint64_t EstimateRemainingBytes(const RequestRecord& request) {
+  if (request.IsFinished()) return 0;
   const sampling::InferenceParameters& parameters = request.spec.parameters;
   const uint64_t token_count = parameters.max_token_count -
                                std::min<size_t>(parameters.max_token_count, request.answer.size());

@@ -122,8 +122,7 @@ class ReplicatedRequestLog final : public RequestLog {
 
   void GetRequest(std::string id, RequestCallback on_done) override {
     const RequestEntry* entry = mirror_.IsLoaded() ? mirror_.GetState().FindRequest(id) : nullptr;
-    if (entry != nullptr && entry->record->IsFinished() && !entry->IsWithheld() &&
-        mirror_.VerifyRequest(*entry)) {
+    if (entry != nullptr && !entry->IsActive() && mirror_.VerifyRequest(*entry)) {
       return PostResult(std::move(on_done), SharedRequest(entry->GetVisibleRecord()));
     }
     if (entry != nullptr) subscriptions_.RecordRead(id);
@@ -149,8 +148,11 @@ class ReplicatedRequestLog final : public RequestLog {
   }
 
   void RecordDelivery(const std::string& id) override {
-    Mutation delivery = MakeDelivery(id);
-    if (!writes_.HasSubject(delivery.subject)) writes_.AddMutation(std::move(delivery));
+    CommitDelivery(MakeDelivery(id, /*covers_failed_audit=*/true));
+  }
+
+  void RecordAnswerDelivery(const std::string& id) override {
+    CommitDelivery(MakeDelivery(id, /*covers_failed_audit=*/false));
   }
 
   Subscription SubscribeToRequest(std::string id, UpdateListener listener) override {
@@ -526,6 +528,10 @@ class ReplicatedRequestLog final : public RequestLog {
         if (--pending_count == 0) on_done(error);
       });
     }
+  }
+
+  void CommitDelivery(Mutation delivery) {
+    if (!writes_.HasSubject(delivery.subject)) writes_.AddMutation(std::move(delivery));
   }
 
   // Retries without a deadline. One pending mutation per subject bounds their number.

@@ -83,6 +83,9 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
   // Records that the user has received or discarded the outcome, so that the size limits may delete
   // the request before its retention period ends.
   virtual void RecordDelivery(const std::string& id) = 0;
+  // As RecordDelivery, for a response that showed no failed audit. Its receipt can be confirmed
+  // after the audit has failed, and the request then stays undelivered.
+  virtual void RecordAnswerDelivery(const std::string& id) = 0;
   // For a request that SubmitRequest or GetRequest returned. Sends an update soon, and then after
   // each change of tokens, state, progress or pause reason. The last has a finished request or an
   // error.

@@ -74,11 +74,16 @@ uint32_t CountSelfCheckFailures(const RequestLogOptions& options, const StationS
   return count - std::min(count, standings.contains(id) ? standings.at(id).purge_count : 0);
 }
 
-// A change of the model waits for their audits too.
-void CountWithheldAnswers(const StationState& state, StationStatus& status) {
-  for (const auto& [order, entry] : state.GetWithheldRequests()) {
-    if (entry->record->IsFinished()) ++status.active_request_counts[entry->record->model_digest];
-  }
+void CountActiveRequest(const RequestRecord& request, const MaintenanceRecord& maintenance,
+                        std::span<const CoordinatorView> views, StationStatus& status) {
+  const bool is_held = !FindMaintenanceReason(request, maintenance, views).empty();
+  if (is_held) status.held_request_ids.push_back(request.id);
+  if (request.HasLegacyMask()) ++status.legacy_mask_request_count;
+  ++status.active_request_counts[request.model_digest];
+  const bool is_running = request.IsFinished() ? !is_held : request.owner_id.has_value();
+  ++(is_running ? status.running_request_count : status.queued_request_count);
+  if (!request.IsFinished() && is_running && *request.owner_id < views.size())
+    ++status.coordinators[*request.owner_id].owned_request_count;
 }
 
 }  // namespace
@@ -100,22 +105,13 @@ StationStatus BuildStationStatus(const RequestLogOptions& options, const Station
   for (uint32_t slot = 0; slot < options.device_count; ++slot) {
     status.devices.push_back(MergeDeviceReports(slot, status.slots[slot], views));
   }
-  for (const auto& [order, entry] : state.GetActiveRequests()) {
-    const std::optional<uint32_t> owner_id = entry->assignment.owner_id;
-    const RequestRecord& request = *entry->record;
-    if (!FindMaintenanceReason(request, state.GetMaintenance(), views).empty())
-      status.held_request_ids.push_back(request.id);
-    if (request.HasLegacyMask()) ++status.legacy_mask_request_count;
-    ++status.active_request_counts[entry->record->model_digest];
-    ++(owner_id ? status.running_request_count : status.queued_request_count);
-    if (owner_id && *owner_id < views.size()) ++status.coordinators[*owner_id].owned_request_count;
-  }
+  for (const auto& [order, entry] : state.GetActiveRequests())
+    CountActiveRequest(*entry->record, state.GetMaintenance(), views, status);
   for (const AdmissionRecord& admission : state.GetAdmissions()) {
     if (!admission.is_coordinator || admission.node_id >= views.size()) continue;
     uint32_t& generation = status.coordinators[admission.node_id].generation;
     generation = std::max(generation, admission.generation);
   }
-  CountWithheldAnswers(state, status);
   status.cluster_version = state.GetClusterVersion();
   status.maintenance = state.GetMaintenance();
   status.spares = state.ListSpares();

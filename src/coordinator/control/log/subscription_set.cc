@@ -76,11 +76,15 @@ Status SubscriptionSet::CheckStreamAccess() const {
   return has_lost_store ? mirror_.CheckFreshness(kMaxMirrorAge) : Status();
 }
 
-std::string SubscriptionSet::DescribePause(const RequestRecord& request) const {
+std::string SubscriptionSet::DescribePause(const RequestEntry& entry) const {
+  const RequestRecord& request = *entry.record;
   std::string reason = mirror_.CheckFreshness(kMaxMirrorAge).GetMessage();
   if (reason.empty())
     reason = FindMaintenanceReason(request, mirror_.GetState().GetMaintenance(), peers_.GetViews());
-  return reason.empty() ? FindPauseReason(request, peers_.GetViews()) : reason;
+  if (reason.empty()) reason = FindPauseReason(request, peers_.GetViews());
+  const bool awaits_release = entry.IsWithheld() && !request.answer.empty();
+  return reason.empty() && awaits_release ? FindAuditPauseReason(request, peers_.GetViews())
+                                          : reason;
 }
 
 void SubscriptionSet::SendUpdate(Subscriber& subscriber,
@@ -102,7 +106,7 @@ void SubscriptionSet::SendUpdate(Subscriber& subscriber,
   const RequestRecord& request = *entry->GetVisibleRecord();
   RequestUpdate update{.request = entry->GetVisibleRecord(),
                        .progress = progress_.GetProgress(request)};
-  if (!is_finished) update.pause_reason = DescribePause(request);
+  if (!is_finished) update.pause_reason = DescribePause(*entry);
   if (subscriber.token_count == request.answer.size() && subscriber.progress == update.progress &&
       subscriber.state == request.state && subscriber.pause_reason == update.pause_reason) {
     return;

@@ -47,7 +47,7 @@ class SubscriptionSet {
   };
 
   Status CheckStreamAccess() const;
-  std::string DescribePause(const RequestRecord& request) const;  // Empty if it is not paused.
+  std::string DescribePause(const RequestEntry& entry) const;  // Empty if it is not paused.
   // `verified_entries` keeps many readers of one request from multiplying the cost of its checksum.
   void SendUpdate(Subscriber& subscriber, std::set<const RequestEntry*>& verified_entries) const;
 

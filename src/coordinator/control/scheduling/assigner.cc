@@ -8,6 +8,7 @@
 
 #include "coordinator/control/scheduling/outcome_planner.h"
 #include "coordinator/control/scheduling/retention_planner.h"
+#include "coordinator/control/state/mutations.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -17,7 +18,18 @@ constexpr size_t kMaxDecisionConditions = 4;
 constexpr size_t kMaxDeletionsPerCommit = 32;
 
 bool HasRoom(const store::Transaction& transaction) {
-  return transaction.conditions.size() + kMaxDecisionConditions <= store::kMaxTransactionOperations;
+  return std::max(transaction.conditions.size(), transaction.GetWriteCount()) +
+             kMaxDecisionConditions <=
+         store::kMaxTransactionOperations;
+}
+
+void WriteOutcome(const PlannedOutcome& outcome, store::Transaction& transaction) {
+  const auto& [entry, state, reason] = outcome;
+  if (entry->record->IsFinished()) return PlanWithheldOutcome(*entry, state, reason, transaction);
+  entry->RequireSameAssignment(transaction);
+  // A token that arrives meanwhile shows that a refusal is wrong.
+  if (state == RequestState::kRefused) entry->RequireSameAnswer(transaction);
+  transaction.puts.push_back(EncodeOutcome(entry->record->id, state, reason));
 }
 
 void LogOwnerChange(const PlannedAssignment& plan) {
@@ -67,18 +79,14 @@ void Assigner::CommitDecisions(bool may_balance) {
   // No request starts after a drain that this mirror does not have yet.
   transaction.conditions.push_back({kMaintenanceKey, input.state.GetKeyRevision(kMaintenanceKey)});
   std::set<const RequestEntry*> written_entries;
-  for (const auto& [entry, state, reason] : PlanOutcomes(input, clock_)) {
-    written_entries.insert(entry);
-    if (!HasRoom(transaction)) continue;
-    entry->RequireSameAssignment(transaction);
-    // A token that arrives meanwhile shows that a refusal is wrong.
-    if (state == RequestState::kRefused) entry->RequireSameAnswer(transaction);
-    transaction.puts.push_back(EncodeOutcome(entry->record->id, state, reason));
+  for (const PlannedOutcome& outcome : PlanOutcomes(input, clock_)) {
+    written_entries.insert(outcome.entry);
+    if (HasRoom(transaction)) WriteOutcome(outcome, transaction);
   }
   std::vector<PlannedAssignment> plans = PlanAssignments(input);
   // A move could return a request to a board that keeps crashing.
   const bool has_recent_crash = std::ranges::any_of(
-      input.state.GetActiveRequests(),
+      input.state.GetUnfinishedRequests(),
       [&](const auto& entry) { return !entry.second->run_record.crashes.crashes.empty(); });
   if (may_balance && plans.empty() && !has_recent_crash) {
     if (const auto move = balancer_.PlanMove(input.state, input.views)) plans.push_back(*move);

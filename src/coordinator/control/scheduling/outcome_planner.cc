@@ -28,11 +28,11 @@ std::string DescribeStall(const RequestRecord& request, std::span<const Coordina
   return "no further token of its prompt or answer could be computed and verified";
 }
 
-std::optional<std::string> FindRefusalReason(const PlanningInput& input, const ProgressClock& clock,
-                                             const RequestEntry& entry, bool are_all_alive) {
-  const RequestLogOptions& options = input.options;
+// For a request that lacks its last token.
+std::optional<std::string> FindComputationError(const PlanningInput& input,
+                                                const RequestEntry& entry, bool are_all_alive) {
   const RequestRecord& request = *entry.record;
-  if (entry.run_record.crashes.IsRequestFatal(options.coordinator_count)) {
+  if (entry.run_record.crashes.IsRequestFatal(input.options.coordinator_count)) {
     return "its coordinators crashed repeatedly, also while it was their only request";
   }
   if (are_all_alive) {
@@ -42,7 +42,18 @@ std::optional<std::string> FindRefusalReason(const PlanningInput& input, const P
     return "it needs the token masks of an earlier release, and the station was upgraded before it "
            "had finished; submit it again";
   }
+  return std::nullopt;
+}
+
+std::optional<std::string> FindRefusalReason(const PlanningInput& input, const ProgressClock& clock,
+                                             const RequestEntry& entry, bool are_all_alive) {
+  const RequestLogOptions& options = input.options;
+  const RequestRecord& request = *entry.record;
+  if (!request.IsFinished()) {
+    if (auto error = FindComputationError(input, entry, are_all_alive)) return error;
+  }
   if (clock.HasTimedOut(request.id)) {
+    if (request.IsFinished()) return "no two coordinators have audited the answer in time";
     return fmt::format("paused for {:g} s: {}", ConvertToSeconds(options.refusal_timeout),
                        DescribeStall(request, input.views));
   }
@@ -72,7 +83,7 @@ std::vector<PlannedOutcome> PlanOutcomes(const PlanningInput& input, const Progr
       outcomes.push_back({entry, RequestState::kCancelled, *std::move(cancellation)});
     } else if (auto refusal = FindRefusalReason(input, clock, *entry, are_all_alive)) {
       outcomes.push_back({entry, RequestState::kRefused, *std::move(refusal)});
-    } else {
+    } else if (!request.IsFinished()) {
       ++excess_count;
       if (!request.owner_id && input.readers.IsUnread(request.id)) unread_entries.push_back(entry);
     }

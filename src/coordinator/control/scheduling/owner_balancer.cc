@@ -42,7 +42,7 @@ bool IsWorthMoving(const RequestRecord& request, const GeneratorStatus& owner) {
 }
 
 bool HasForegroundRequest(const StationState& state) {
-  return std::ranges::any_of(state.GetActiveRequests(), [](const auto& entry) {
+  return std::ranges::any_of(state.GetUnfinishedRequests(), [](const auto& entry) {
     return entry.second->record->owner_id && !entry.second->record->spec.is_background;
   });
 }
@@ -78,7 +78,7 @@ void OwnerBalancer::TrackRequests(const StationState& state, Duration elapsed) {
   double new_token_count = 0;
   uint32_t decoding_count = 0;
   const bool is_background_paused = HasForegroundRequest(state);
-  for (const auto& [order, entry] : state.GetActiveRequests()) {
+  for (const auto& [order, entry] : state.GetUnfinishedRequests()) {
     const RequestRecord& record = *entry->record;
     if (is_background_paused && record.spec.is_background) continue;
     TrackedRequest request{.assignment = entry->assignment, .token_count = record.answer.size()};

@@ -2,16 +2,29 @@
 
 #include <algorithm>
 
+#include "coordinator/control/audit/audit_rules.h"
+
 namespace codedlm::coordinator {
 namespace {
 
 constexpr const char* kModelChangeReason = "the station is changing its model";
+constexpr const char* kStationDrainReason = "the station is drained for maintenance";
 
 // Whether `request` waits for the return of a coordinator of its release.
 bool AwaitsUpgrade(const RequestRecord& request, std::span<const CoordinatorView> views) {
   return request.HasLegacyMask() && std::ranges::none_of(views, [&](const CoordinatorView& view) {
            return view.IsAlive() && view.HasRulesFor(request.spec.parameters);
          });
+}
+
+// For a withheld request that has its last token. The audit of a background request has no timeout,
+// so a drain need not wait for it.
+std::string FindAuditMaintenanceReason(const RequestRecord& request,
+                                       const MaintenanceRecord& record,
+                                       std::span<const CoordinatorView> views) {
+  const bool is_paused = !FindAuditPauseReason(request, views).empty();
+  if (record.is_drained && (is_paused || request.spec.is_background)) return kStationDrainReason;
+  return record.is_reencoding && is_paused ? kReencodingReason : "";
 }
 
 }  // namespace
@@ -36,7 +49,22 @@ const GeneratorStatus* FindOwnerStatus(const RequestRecord& request,
                                                                 : nullptr;
 }
 
+std::string FindAuditPauseReason(const RequestRecord& request,
+                                 std::span<const CoordinatorView> views) {
+  const size_t auditor_count = ChooseAuditors(request, views, /*is_overdue=*/true).size();
+  const bool has_final_report = std::ranges::any_of(request.audit.reports, [](const auto& report) {
+    return report.second.finding != AuditReport::Finding::kInProgress;
+  });
+  if (auditor_count >= (has_final_report ? 1 : 2)) return {};
+  for (const CoordinatorView& view : views) {
+    if (view.IsPaused() && view.HasModel(request.model_digest))
+      return view.report.generator.pause_reason;
+  }
+  return "too few coordinators can audit the answer";
+}
+
 std::string FindPauseReason(const RequestRecord& request, std::span<const CoordinatorView> views) {
+  if (request.IsFinished()) return FindAuditPauseReason(request, views);
   if (const GeneratorStatus* owner = FindOwnerStatus(request, views)) {
     return owner->delegated_request_ids.contains(request.id) ? "" : owner->pause_reason;
   }
@@ -68,8 +96,9 @@ bool AwaitsMaintenance(const RequestRecord& request, const MaintenanceRecord& re
 
 std::string FindMaintenanceReason(const RequestRecord& request, const MaintenanceRecord& record,
                                   std::span<const CoordinatorView> views) {
+  if (request.IsFinished()) return FindAuditMaintenanceReason(request, record, views);
   if (request.IsHeldByModelChange(record)) return kModelChangeReason;
-  if (request.IsHeldByDrain(record)) return "the station is drained for maintenance";
+  if (request.IsHeldByDrain(record)) return kStationDrainReason;
   if (record.is_reencoding && !FindPauseReason(request, views).empty()) return kReencodingReason;
   if (request.owner_id || !AwaitsMaintenance(request, record, views)) return {};
   return request.HasLegacyMask() ? "the station is being upgraded" : kModelChangeReason;

@@ -15,12 +15,16 @@ std::string FindMemoryError(const RequestRecord& request, std::span<const Coordi
 const GeneratorStatus* FindOwnerStatus(const RequestRecord& request,
                                        std::span<const CoordinatorView> views);
 
+// Returns why the audit of `request` cannot end now; empty if enough coordinators can replay it.
+std::string FindAuditPauseReason(const RequestRecord& request,
+                                 std::span<const CoordinatorView> views);
+
 // Returns why no verified round can finish for the active request; empty if one can, or if the
 // request only waits for its turn or for a new owner.
 std::string FindPauseReason(const RequestRecord& request, std::span<const CoordinatorView> views);
 
 // Returns why the active request waits for a drain, a model change or an upgrade to end; empty if
-// it does not. Such a request has no owner.
+// it does not. Such a request has no owner, unless it waits only for its audit.
 std::string FindMaintenanceReason(const RequestRecord& request, const MaintenanceRecord& record,
                                   std::span<const CoordinatorView> views);
 

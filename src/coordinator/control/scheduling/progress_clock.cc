@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/control/audit/audit_rules.h"
 #include "coordinator/control/scheduling/pause_reasons.h"
 
 namespace codedlm::coordinator {
@@ -11,6 +12,8 @@ namespace {
 // How often a request may recompute its lost cache, without a new furthest position, before the
 // time of that work counts as stalled.
 constexpr uint32_t kMaxRecomputationCount = 3;
+// A replay reports nothing while it computes its prompt, and shares its passes with others.
+constexpr uint32_t kReplaySlowdownFactor = 4;
 
 bool IsDelegated(const RequestRecord& request, const GeneratorStatus* owner) {
   return owner != nullptr && owner->delegated_request_ids.contains(request.id);
@@ -46,6 +49,7 @@ void ProgressClock::Clock::ApplyCheckpoint(const ProgressCheckpoint& stored) {
 void ProgressClock::AdvanceTime(const StationState& state, std::span<const CoordinatorView> views,
                                 Duration elapsed) {
   const bool has_other_request_advanced = std::exchange(has_any_request_advanced_, false);
+  const AuditActivity audit_activity = RecordAuditReports(state);
   std::map<std::string, Clock> clocks;
   for (const auto& [order, entry] : state.GetActiveRequests()) {
     const RequestRecord& request = *entry->record;
@@ -55,6 +59,10 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
 
     const bool is_held = !FindMaintenanceReason(request, state.GetMaintenance(), views).empty();
     clock.maintenance_time = is_held ? clock.maintenance_time + elapsed : Duration();
+    if (request.IsFinished()) {
+      AdvanceAuditTime(request, views, audit_activity, is_held ? Duration() : elapsed, clock);
+      continue;
+    }
     if (!is_held && HasTurn(request, views)) {
       // A store that takes no checkpoint takes no token either, so the clock stops.
       const Duration max_time = stored.stalled_time + 2 * GetCheckpointInterval();
@@ -64,17 +72,65 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
       clock.stalled_time = {};
     }
 
-    uint32_t position =
-        request.answer.empty() ? 0 : request.spec.prompt.size() + request.answer.size();
-    const GeneratorStatus* owner = FindOwnerStatus(request, views);
-    if (const JobProgress* job = owner ? owner->FindPrefillingJob(request.id) : nullptr) {
-      position = std::max(position, job->computed_token_count);
-      if (job->has_turn) clock.unsaved_prefill_time += elapsed;
-      DeductRecomputation(*job, clock);
-    }
-    has_any_request_advanced_ |= clock.RecordPosition(position);
+    has_any_request_advanced_ |= RecordComputation(request, views, elapsed, clock);
   }
   clocks_ = std::move(clocks);
+}
+
+bool ProgressClock::RecordComputation(const RequestRecord& request,
+                                      std::span<const CoordinatorView> views, Duration elapsed,
+                                      Clock& clock) const {
+  uint32_t position =
+      request.answer.empty() ? 0 : request.spec.prompt.size() + request.answer.size();
+  const GeneratorStatus* owner = FindOwnerStatus(request, views);
+  if (const JobProgress* job = owner ? owner->FindPrefillingJob(request.id) : nullptr) {
+    position = std::max(position, job->computed_token_count);
+    if (job->has_turn) clock.unsaved_prefill_time += elapsed;
+    DeductRecomputation(*job, clock);
+  }
+  return clock.RecordPosition(position);
+}
+
+ProgressClock::AuditActivity ProgressClock::RecordAuditReports(const StationState& state) {
+  AuditActivity activity;
+  // The report that decides an audit also takes its request out of the withheld ones.
+  for (const auto& [request_id, reports] : std::exchange(audit_reports_, {})) {
+    const RequestEntry* entry = state.FindRequest(request_id);
+    if (entry == nullptr) continue;
+    for (const auto& [id, report] : entry->record->audit.reports) {
+      if (!reports.contains(id) || reports.at(id) != report) activity.auditor_ids.insert(id);
+    }
+  }
+  for (const auto& [order, entry] : state.GetWithheldRequests()) {
+    const RequestRecord& request = *entry->record;
+    if (request.spec.is_background) continue;
+    audit_reports_[request.id] = request.audit.reports;
+    activity.max_token_count =
+        std::max(activity.max_token_count, request.spec.prompt.size() + request.answer.size());
+  }
+  return activity;
+}
+
+// An auditor that advances another audit works, and will reach this one.
+void ProgressClock::AdvanceAuditTime(const RequestRecord& request,
+                                     std::span<const CoordinatorView> views,
+                                     const AuditActivity& activity, Duration elapsed,
+                                     Clock& clock) const {
+  const bool has_new_token =
+      clock.RecordPosition(request.spec.prompt.size() + request.answer.size());
+  const bool has_active_auditor =
+      std::ranges::any_of(ChooseAuditors(request, views, /*is_overdue=*/true),
+                          [&](uint32_t id) { return activity.auditor_ids.contains(id); });
+  // A background request waits for idle time, however long that takes.
+  if (has_new_token || has_active_auditor || request.spec.is_background) {
+    clock.stalled_time = clock.replay_time = {};
+    return;
+  }
+  const Duration max_replay_time =
+      kReplaySlowdownFactor * options_.max_prefill_token_time * activity.max_token_count;
+  const bool is_replaying =
+      clock.replay_time < max_replay_time && FindAuditPauseReason(request, views).empty();
+  (is_replaying ? clock.replay_time : clock.stalled_time) += elapsed;
 }
 
 // After a power cut, a long request may need more than the refusal timeout to reach its furthest

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 
@@ -11,7 +12,8 @@ namespace codedlm::coordinator {
 
 // Measures each request's *stalled time*: the time since its furthest position advanced, while it
 // had its turn. A request has its turn unless it waits behind other requests of a working station,
-// runs at a peer station, or is held for maintenance.
+// runs at a peer station, or is held for maintenance. Once a withheld request has its last token,
+// its stalled time is the time since one of its auditors advanced any required audit.
 //
 // Every replica runs one, and the assigner stores its checkpoints, so that the measurement survives
 // any change of owner and any restart.
@@ -44,14 +46,29 @@ class ProgressClock {
     Duration maintenance_time{};
     ProgressCheckpoint checkpoint;    // The last stored one.
     Duration unsaved_prefill_time{};  // With its turn, since `checkpoint` changed.
+    Duration replay_time{};           // With enough auditors, since one of them advanced.
+  };
+
+  // Of the withheld foreground requests.
+  struct AuditActivity {
+    std::set<uint32_t> auditor_ids;  // Those with a new report since the last call of AdvanceTime.
+    size_t max_token_count = 0;      // The prompt and the answer together.
   };
 
   Duration GetCheckpointInterval() const { return options_.refusal_timeout / 4; }
+  // Returns whether `request` has a new furthest position.
+  bool RecordComputation(const RequestRecord& request, std::span<const CoordinatorView> views,
+                         Duration elapsed, Clock& clock) const;
   void DeductRecomputation(const JobProgress& job, Clock& clock) const;
+  AuditActivity RecordAuditReports(const StationState& state);
+  void AdvanceAuditTime(const RequestRecord& request, std::span<const CoordinatorView> views,
+                        const AuditActivity& activity, Duration elapsed, Clock& clock) const;
 
   const RequestLogOptions& options_;
   std::map<std::string, Clock> clocks_;    // By request id.
   bool has_any_request_advanced_ = false;  // In the last call of AdvanceTime.
+  // Of the withheld foreground requests in that call, by request id and coordinator id.
+  std::map<std::string, std::map<uint32_t, AuditReport>> audit_reports_;
 };
 
 }  // namespace codedlm::coordinator

@@ -27,8 +27,8 @@ struct QueueRank {
 
 std::vector<PlannedAssignment> ListAssignments(const StationState& state) {
   std::vector<PlannedAssignment> plans;
-  plans.reserve(state.GetActiveRequests().size());
-  for (const auto& [order, entry] : state.GetActiveRequests()) {
+  plans.reserve(state.GetUnfinishedRequests().size());
+  for (const auto& [order, entry] : state.GetUnfinishedRequests()) {
     plans.push_back({entry, entry->assignment});
   }
   return plans;

@@ -15,7 +15,7 @@ void RecentPrompts::RecordAnswers(const StationState& state, std::span<const Coo
   for (std::deque<Entry>& entries : entries_) {
     for (Entry& entry : entries) entry.is_running = false;
   }
-  for (const auto& [order, active] : state.GetActiveRequests()) {
+  for (const auto& [order, active] : state.GetUnfinishedRequests()) {
     const RequestRecord& request = *active->record;
     if (!request.owner_id || *request.owner_id >= entries_.size() || request.answer.empty() ||
         views[*request.owner_id].report.generator.delegated_request_ids.contains(request.id)) {

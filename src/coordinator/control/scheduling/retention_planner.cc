@@ -17,7 +17,7 @@ constexpr Duration kMaxClockInterval = std::chrono::minutes(15);
 
 Duration GetAge(const StationState& state, const RequestEntry& entry, TimePoint time) {
   return std::max(time - entry.finish_time,
-                  state.GetRetentionClock().GetMinAge(entry.outcome_revision, time));
+                  state.GetRetentionClock().GetMinAge(entry.end_revision, time));
 }
 
 // Returns the highest quota for which the sum of min(usage, quota) is at most `limit`.
@@ -110,10 +110,10 @@ void PlanRetentionClock(const StationState& state, const RequestLogOptions& opti
   const Duration spacing = options.retention_period / kCheckpointsPerRetentionPeriod;
   const Duration elapsed = time - (clock.ages.empty() ? oldest.finish_time : clock.update_time);
   if (elapsed < std::clamp(spacing, kMinClockInterval, kMaxClockInterval)) return;
-  clock.ages.erase(clock.ages.begin(), clock.ages.lower_bound(oldest.outcome_revision));
+  clock.ages.erase(clock.ages.begin(), clock.ages.lower_bound(oldest.end_revision));
   for (auto& [revision, age] : clock.ages) age += elapsed;
   if (clock.ages.empty() || clock.ages.rbegin()->second >= spacing)
-    clock.ages.emplace(newest.outcome_revision, time - newest.finish_time);
+    clock.ages.emplace(newest.end_revision, time - newest.finish_time);
   transaction.conditions.push_back(condition);
   transaction.puts.push_back(EncodeRetentionClock(clock));
 }

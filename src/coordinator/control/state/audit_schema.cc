@@ -147,7 +147,7 @@ void UpdateReleasedRecord(const RequestRecord& request, RequestRecord& released)
   released.state = audit.state == AuditState::kPending ? RequestState::kRunning
                    : audit.is_cancelled                ? RequestState::kCancelled
                                                        : RequestState::kRefused;
-  released.outcome_reason = audit.is_cancelled ? "" : audit.reason;
+  released.outcome_reason = audit.reason;
 }
 
 Digest ComputeReceiptDigest(const RequestRecord& request, std::string_view station_name) {

@@ -7,6 +7,9 @@
 
 namespace codedlm::coordinator {
 
+// Precedes the id of a request whose replay was running, and not the request itself.
+inline constexpr const char* kReplayIdPrefix = "replay-";
+
 // What a process of this coordinator wrote when it crashed.
 struct CrashReport {
   uint64_t id = 0;

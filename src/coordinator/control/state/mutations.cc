@@ -65,17 +65,6 @@ void PlanAudit(const RequestRecord& request, store::Transaction& transaction) {
     transaction.puts.push_back(EncodeSource(request.id, *request.spec.source));
 }
 
-// The answer is complete, but its clients have not received its end.
-PlanResult PlanWithheldCancellation(const RequestEntry& entry, store::Transaction& transaction) {
-  AuditRecord audit = entry.record->audit;
-  audit.state = AuditState::kSkipped;
-  audit.is_cancelled = true;
-  transaction.conditions.push_back({MakeAuditKey(entry.record->id), entry.audit_revision});
-  transaction.puts.push_back(EncodeAudit(entry.record->id, audit));
-  transaction.deleted_prefixes.push_back(MakeSourceKey(entry.record->id));
-  return std::nullopt;
-}
-
 // Returns the digest of `submission` that the request `id` stores. A request whose id is its
 // `submission_id` has the format of version 0.3.0 and earlier.
 Digest SelectBodyDigest(const std::string& id, const std::string& submission_id,
@@ -125,24 +114,39 @@ Mutation MakeSubmission(const RequestRecord& request, const std::string& submiss
   return {.subject = MakeRequestPrefix(submission_id), .plan = std::move(plan)};
 }
 
+void PlanWithheldOutcome(const RequestEntry& entry, RequestState outcome, const std::string& reason,
+                         store::Transaction& transaction) {
+  AuditRecord audit = entry.record->audit;
+  audit.state = AuditState::kSkipped;
+  audit.is_cancelled = outcome == RequestState::kCancelled;
+  audit.reason = reason;
+  transaction.conditions.push_back({MakeAuditKey(entry.record->id), entry.audit_revision});
+  transaction.puts.push_back(EncodeAudit(entry.record->id, audit));
+  transaction.deleted_prefixes.push_back(MakeSourceKey(entry.record->id));
+}
+
 Mutation MakeCancellation(const std::string& id, const std::string& reason) {
   auto plan = [id, reason](const StationState& state,
                            store::Transaction& transaction) -> PlanResult {
     const RequestEntry* entry = state.FindRequest(id);
     if (entry == nullptr) return MakeUnknownRequestError(id);
-    if (entry->record->IsFinished())
-      return entry->IsWithheld() ? PlanWithheldCancellation(*entry, transaction) : Status();
+    if (!entry->IsActive()) return Status();
+    if (entry->record->IsFinished()) {
+      PlanWithheldOutcome(*entry, RequestState::kCancelled, reason, transaction);
+      return std::nullopt;
+    }
     transaction.conditions.push_back({MakeSpecKey(id), entry->spec_revision});
     return PlanPut(state, EncodeOutcome(id, RequestState::kCancelled, reason), transaction);
   };
   return {.subject = MakeRequestPrefix(id), .plan = std::move(plan)};
 }
 
-Mutation MakeDelivery(const std::string& id) {
-  auto plan = [id](const StationState& state, store::Transaction& transaction) -> PlanResult {
+Mutation MakeDelivery(const std::string& id, bool covers_failed_audit) {
+  auto plan = [=](const StationState& state, store::Transaction& transaction) -> PlanResult {
     const RequestEntry* entry = state.FindRequest(id);
-    if (entry == nullptr || !entry->record->IsFinished() || !entry->AwaitsDelivery())
-      return Status();
+    if (entry == nullptr || entry->IsActive() || !entry->AwaitsDelivery()) return Status();
+    if (entry->record->audit.state == AuditState::kFailed && !covers_failed_audit) return Status();
+    transaction.conditions.push_back({MakeAuditKey(id), entry->audit_revision});
     transaction.conditions.push_back({MakeOutcomeKey(id), entry->outcome_revision});
     transaction.deleted_prefixes.push_back(MakeUndeliveredKey(id));
     return std::nullopt;

@@ -21,10 +21,14 @@ Status CheckRepeatedBody(const RequestRecord& request, const std::string& submis
 // Succeeds once StationState::FindSubmission(submission_id) has the body digest of `request`.
 // `submission_id` is the digest of the idempotency key, or without one the id of `request`.
 Mutation MakeSubmission(const RequestRecord& request, const std::string& submission_id);
-// Succeeds once the request has any outcome.
+// Ends a request that has its last token and is withheld. `outcome` is kCancelled or kRefused.
+void PlanWithheldOutcome(const RequestEntry& entry, RequestState outcome, const std::string& reason,
+                         store::Transaction& transaction);
+// Succeeds once the request is no longer active.
 Mutation MakeCancellation(const std::string& id, const std::string& reason);
-// Succeeds once the request, if it is finished, no longer awaits its delivery.
-Mutation MakeDelivery(const std::string& id);
+// Succeeds once the request, if it is finished, no longer awaits its delivery. Without
+// `covers_failed_audit`, a request that has failed its audit stays undelivered.
+Mutation MakeDelivery(const std::string& id, bool covers_failed_audit);
 // Succeeds once the device has an exclusion, with any coordinator's evidence.
 Mutation MakeExclusion(const ExclusionRecord& exclusion);
 // Succeeds once the slot belongs to the device with this certificate, or to a later one.

@@ -140,7 +140,7 @@ Status StationState::ApplyRequestChange(const ParsedKey& key, const store::KeyCh
     return {};
   }
   if (key.kind == KeyKind::kSource || (key.kind == KeyKind::kAudit && change.value))
-    return ApplyAuditChange(key.kind, change, entry);
+    return ApplyAuditChange(key.kind, change, time, entry);
   if (!change.value) {
     requests_.erase(key.request_id);
     return {};
@@ -172,11 +172,13 @@ Status StationState::ApplyRequestChange(const ParsedKey& key, const store::KeyCh
   return {};
 }
 
-Status StationState::ApplyAuditChange(KeyKind kind, const store::KeyChange& change,
+Status StationState::ApplyAuditChange(KeyKind kind, const store::KeyChange& change, TimePoint time,
                                       RequestEntry& entry) {
   if (kind == KeyKind::kAudit) {
+    const bool was_active = entry.IsActive();
     entry.audit_revision = change.revision;
     CODEDLM_ASSIGN_OR_RETURN(entry.record->audit, DecodeAudit(change));
+    if (was_active && !entry.IsActive()) entry.finish_time = time;
     return {};
   }
   entry.record->spec.source = nullptr;
@@ -207,11 +209,31 @@ Status StationState::ApplyRetentionClockChange(const store::KeyChange& change, T
   return {};
 }
 
+void StationState::AddToIndexes(RequestEntry& entry) {
+  const RequestRecord& request = *entry.record;
+  const RequestOrder::key_type submission_order{entry.spec_revision, request.id};
+  if (!request.IsFinished()) unfinished_requests_[submission_order] = &entry;
+  if (entry.IsWithheld()) withheld_requests_[submission_order] = &entry;
+  if (entry.HasPendingAudit()) pending_audits_[{entry.outcome_revision, request.id}] = &entry;
+  if (entry.IsActive()) {
+    active_requests_[submission_order] = &entry;
+    return;
+  }
+  const bool was_withheld = request.audit.is_required && request.IsComplete();
+  entry.end_revision = std::max(entry.outcome_revision, was_withheld ? entry.audit_revision : 0);
+  UserHistory& history = user_histories_[request.spec.user];
+  history.finished_bytes += entry.stored_bytes;
+  history.undelivered_bytes += GetUndeliveredBytes(entry);
+  history.finished_requests[{entry.end_revision, request.id}] = &entry;
+  finished_requests_[{entry.end_revision, request.id}] = &entry;
+}
+
 void StationState::RemoveFromIndexes(const RequestEntry& entry) {
   active_requests_.erase({entry.spec_revision, entry.record->id});
+  unfinished_requests_.erase({entry.spec_revision, entry.record->id});
   withheld_requests_.erase({entry.spec_revision, entry.record->id});
   pending_audits_.erase({entry.outcome_revision, entry.record->id});
-  const auto finished = finished_requests_.extract({entry.outcome_revision, entry.record->id});
+  const auto finished = finished_requests_.extract({entry.end_revision, entry.record->id});
   if (!finished) return;
   const auto history = user_histories_.find(entry.record->spec.user);
   history->second.finished_requests.erase(finished.key());
@@ -233,21 +255,11 @@ Status StationState::IndexRequests(const ChangeSummary& summary) {
       if (!entry.released_record) entry.released_record = std::make_shared<RequestRecord>();
       UpdateReleasedRecord(*entry.record, *entry.released_record);
     }
-    if (entry.IsWithheld()) withheld_requests_[{entry.spec_revision, id}] = &entry;
-    if (entry.HasPendingAudit()) pending_audits_[{entry.outcome_revision, id}] = &entry;
     entry.record_checksum = entry.ComputeChecksum();
     store::Revision& start_revision = start_revisions_[entry.record->spec.user];
     start_revision = std::max(start_revision, entry.start_revision);
     entry.stored_bytes = EstimateRequestBytes(*entry.record);
-    if (entry.record->IsFinished()) {
-      UserHistory& history = user_histories_[entry.record->spec.user];
-      history.finished_bytes += entry.stored_bytes;
-      history.undelivered_bytes += GetUndeliveredBytes(entry);
-      history.finished_requests[{entry.outcome_revision, id}] = &entry;
-      finished_requests_[{entry.outcome_revision, id}] = &entry;
-    } else {
-      active_requests_[{entry.spec_revision, id}] = &entry;
-    }
+    AddToIndexes(entry);
   }
   return {};
 }

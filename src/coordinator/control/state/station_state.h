@@ -26,6 +26,8 @@ struct RequestEntry {
     return record->audit.is_required && record->audit.state == AuditState::kPending &&
            (!record->IsFinished() || record->IsComplete());
   }
+  // Whether its clients see no outcome yet: it is queued, computed or withheld.
+  bool IsActive() const { return !record->IsFinished() || IsWithheld(); }
   bool HasPendingAudit() const {
     return record->IsFinished() && record->GetAuditState() == AuditState::kPending;
   }
@@ -49,7 +51,8 @@ struct RequestEntry {
   store::Revision last_token_record_revision = 0;
   store::Revision outcome_revision = 0;
   store::Revision audit_revision = 0;
-  // When this replica learned the assignment and the outcome.
+  store::Revision end_revision = 0;  // When it ceased to be active.
+  // When this replica learned the assignment, and the outcome or the end of a required audit.
   TimePoint assignment_time;
   TimePoint finish_time;
   size_t stored_bytes = 0;  // See EstimateRequestBytes.
@@ -81,7 +84,7 @@ class StationState {
   using RequestOrder = std::map<std::pair<store::Revision, std::string>, const RequestEntry*>;
 
   struct UserHistory {
-    RequestOrder finished_requests;  // By outcome; never empty.
+    RequestOrder finished_requests;  // By end_revision; never empty.
     uint64_t finished_bytes = 0;
     uint64_t undelivered_bytes = 0;  // Each request with at least kMinChargedRequestBytes.
   };
@@ -105,8 +108,11 @@ class StationState {
   const RequestEntry* FindSubmission(const std::string& key_digest) const;
   // Returns the store key that leads to the request `id` from its idempotency key, or null.
   const std::string* FindIdempotencyIndexKey(const std::string& id) const;
-  const RequestOrder& GetActiveRequests() const { return active_requests_; }      // By submission.
-  const RequestOrder& GetFinishedRequests() const { return finished_requests_; }  // By outcome.
+  // Each request is either active, by submission, or finished, by end_revision.
+  const RequestOrder& GetActiveRequests() const { return active_requests_; }
+  const RequestOrder& GetFinishedRequests() const { return finished_requests_; }
+  // The active requests that need an owner, because they lack their last token. By submission.
+  const RequestOrder& GetUnfinishedRequests() const { return unfinished_requests_; }
   const RequestOrder& GetPendingAudits() const { return pending_audits_; }        // By outcome.
   const RequestOrder& GetWithheldRequests() const { return withheld_requests_; }  // By submission.
   const AuditLedger& GetAuditLedger() const { return audit_ledger_; }
@@ -142,15 +148,18 @@ class StationState {
   Status ApplyBoardChange(KeyKind kind, const store::KeyChange& change);
   Status ApplyRequestChange(const ParsedKey& key, const store::KeyChange& change, TimePoint time,
                             ChangeSummary& summary);
-  static Status ApplyAuditChange(KeyKind kind, const store::KeyChange& change, RequestEntry& entry);
+  static Status ApplyAuditChange(KeyKind kind, const store::KeyChange& change, TimePoint time,
+                                 RequestEntry& entry);
   Status ApplyIdempotencyChange(const store::KeyChange& change);
   Status ApplyRetentionClockChange(const store::KeyChange& change, TimePoint time);
+  void AddToIndexes(RequestEntry& entry);
   void RemoveFromIndexes(const RequestEntry& entry);
 
   bool is_empty_ = true;
   ClusterVersionRecord cluster_version_;
   std::map<std::string, RequestEntry> requests_;
   RequestOrder active_requests_;
+  RequestOrder unfinished_requests_;
   RequestOrder finished_requests_;
   RequestOrder pending_audits_;
   RequestOrder withheld_requests_;
