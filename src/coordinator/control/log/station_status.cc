@@ -80,7 +80,9 @@ void CountActiveRequest(const RequestRecord& request, const MaintenanceRecord& m
   if (is_held) status.held_request_ids.push_back(request.id);
   if (request.HasLegacyMask()) ++status.legacy_mask_request_count;
   ++status.active_request_counts[request.model_digest];
-  const bool is_running = request.IsFinished() ? !is_held : request.owner_id.has_value();
+  // The audit of a background request is queued for idle time.
+  const bool is_running =
+      request.IsFinished() ? !is_held && !request.spec.is_background : request.owner_id.has_value();
   ++(is_running ? status.running_request_count : status.queued_request_count);
   if (!request.IsFinished() && is_running && *request.owner_id < views.size())
     ++status.coordinators[*request.owner_id].owned_request_count;
