@@ -61,6 +61,8 @@ struct RequestSpec {
   // For a submission without an idempotency key: the request gets this id and starts with these
   // tokens, which the caller has authenticated. Those that are not stored are computed again.
   std::shared_ptr<const ContinuedAnswer> continued_answer;
+  // All tokens of continued_answer, if some are computed again. The answer must start with them.
+  std::vector<TokenId> expected_answer;
   bool requires_audit = false;  // For a submission: as AuditRecord::is_required.
   // May be null. It is stored only while the audit is pending.
   std::shared_ptr<const RequestSource> source;

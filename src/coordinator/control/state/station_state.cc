@@ -19,7 +19,8 @@ uint64_t GetUndeliveredBytes(const RequestEntry& entry) {
 size_t EstimateRequestBytes(const RequestRecord& request) {
   const RequestSpec& spec = request.spec;
   size_t bytes = sizeof(RequestEntry) + sizeof(RequestRecord) + spec.api_options.size();
-  bytes += (spec.prompt.size() + request.answer.size()) * sizeof(TokenId);
+  bytes +=
+      (spec.prompt.size() + spec.expected_answer.size() + request.answer.size()) * sizeof(TokenId);
   bytes += sampling::EncodeInferenceParameters(spec.parameters).size();
   bytes += request.logprobs.size() * sizeof(sampling::TokenLogprob);
   if (request.audit.is_required) bytes *= 2;
