@@ -66,7 +66,7 @@ class MockStation:
         is_raised = self.can_raise_version and names <= self.upgraded_names
         return {
             "coordinator_id": coordinator_id,
-            "cluster_version": 5 if is_raised else 4,
+            "cluster_version": 6 if is_raised else 4,
             "requests": {"queued": self.queued_count, "running": 0},
             "code": {"n": DEVICE_COUNT, "k": self.data_shard_count, "f": 2},
             "model": {"digest": "00"},
@@ -194,7 +194,7 @@ def test_upgrade_from_an_unsupported_version_changes_nothing(station, tmp_path, 
 def test_upgrade_fails_while_the_cluster_version_is_not_raised(station, tmp_path):
     station.upgraded_names = {*COORDINATOR_NAMES, *list_device_names(0)}
     station.can_raise_version = False
-    with pytest.raises(LoadToolError, match="waiting for cluster version 5"):
+    with pytest.raises(LoadToolError, match="waiting for cluster version 6"):
         run_command(*make_upgrade_command(station, tmp_path, "false"), "--timeout-seconds", 0)
 
 

@@ -81,11 +81,11 @@ def check_station(station, model, expected, user_key):
     """Returns the client with `user_key`, which has submitted the requests."""
     for replica in station.replicas:
         wait_until(
-            lambda replica=replica: replica.fetch_json("/v1/status")["cluster_version"] == 5,
+            lambda replica=replica: replica.fetch_json("/v1/status")["cluster_version"] == 6,
             "the migrations are complete",
         )
         check_keys(replica, expected["keys"])
-    assert list(station.directory.glob("coordinator-*/data/store-before-version-5.json"))
+    assert list(station.directory.glob("coordinator-*/data/store-before-version-6.json"))
     user = replace(station.replicas[1], api_key=user_key)
     check_requests(user, expected)
     check_exclusions(station, model, expected["exclusions"])

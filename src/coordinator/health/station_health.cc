@@ -273,8 +273,7 @@ void CheckClusterVersion(const StationStatus& status, StationHealth& health) {
       status.coordinators[status.coordinator_id].state == CoordinatorState::kRecovering) {
     return;
   }
-  health.reasons.push_back(
-      {"maintenance", "", "requests with a format or tools wait until the upgrade is finished"});
+  health.reasons.push_back({"maintenance", "", "the upgrade is unfinished; run 'codedlm upgrade'"});
 }
 
 void CheckAudits(const AuditSummary& audits, StationHealth& health) {

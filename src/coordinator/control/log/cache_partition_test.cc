@@ -32,7 +32,7 @@ TEST_F(CachePartitionUpgradeTest, PartitionIsStoredOnlyAfterTheUpgrade) {
   UpgradeCoordinators({0, 1});
   EXPECT_EQ((*GetRequest(1, SubmitRequest(0, spec)))->spec.cache_partition, "");
   UpgradeCoordinators({2});
-  ASSERT_TRUE(RunUntil([&] { return GetLog(0).GetClusterVersion() == kClusterVersion5; }));
+  ASSERT_TRUE(RunUntil([&] { return GetLog(0).GetClusterVersion() == kMaxClusterVersion; }));
   EXPECT_EQ((*GetRequest(1, SubmitRequest(0, spec)))->spec.cache_partition, "partition");
 }
 

@@ -9,9 +9,10 @@ namespace codedlm::coordinator {
 
 // Of a store without a ClusterVersionRecord. Coordinators of release 0.4.0 may be running.
 inline constexpr uint32_t kClusterVersion4 = 4;
-inline constexpr uint32_t kClusterVersion5 = 5;
+inline constexpr uint32_t kClusterVersion5 = 5;  // Coordinators of release 0.5.0 may be running.
+inline constexpr uint32_t kClusterVersion6 = 6;
 // This program raises the store to this version, and refuses a store of a higher one.
-inline constexpr uint32_t kMaxClusterVersion = kClusterVersion5;
+inline constexpr uint32_t kMaxClusterVersion = kClusterVersion6;
 
 struct ClusterVersionRecord {
   bool IsMigrating() const { return version < target_version; }
