@@ -3,6 +3,8 @@
 import json
 from pathlib import Path
 
+import openai
+
 from api_support import resume_stream
 from load_tool.station import get_binary_path, run_command
 
@@ -24,6 +26,14 @@ def submit_request(client, idempotency_key, body):
 def read_stream_events(client, request_id):
     events = resume_stream(client, request_id, 0).events
     return [json.loads(event.data) for event in events if event.data != "[DONE]"]
+
+
+def connect_sdk(client):
+    return openai.OpenAI(base_url=f"{client.url}/v1", api_key=client.api_key)
+
+
+def search_library(client, query):
+    return client.fetch_json("/v1/library/search", "POST", {"query": query})["passages"]
 
 
 def run_cooperative_command(directory, *arguments):

@@ -16,18 +16,22 @@ from pathlib import Path
 
 from archive_support import (
     STATION,
+    connect_sdk,
     get_archive_path,
     read_stream_events,
     run_cooperative_command,
+    search_library,
     submit_request,
 )
 from playwright.sync_api import sync_playwright
 
+from api_support import compute_reference_tokens
+from document_files import make_docx, make_pdf
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command, start_station
-from model_import.checkpoints import import_model, write_checkpoint
-from pages.page_support import complete_turn, fix_answer_text, open_page
+from model_import.checkpoints import CASES, import_model, write_checkpoint
+from pages.page_support import complete_turn, download_json, fix_answer_length, open_page
 from station_checks import throttle_devices
 
 VERSION = run_command(get_binary_path(), "--version").split()[-1]
@@ -88,15 +92,22 @@ CALL_BODY = CHAT_BODY | {
 BODIES = {
     "plain": PLAIN_BODY,
     "chat": CHAT_BODY | {"max_tokens": 12, "logprobs": True, "top_logprobs": 2, "top_k": 20},
-    "literal": CHAT_BODY | {"token_grammar": json.dumps({"text": "<think>Hm</think>Yes"})},
     "schema": SCHEMA_BODY | {"logprobs": True},
     "truncated_schema": SCHEMA_BODY | {"max_tokens": 6},
     "call": CALL_BODY,
     "truncated_call": CALL_BODY | {"max_tokens": 60},
     "optional_call": CHAT_BODY | {"tools": TOOLS, "max_tokens": 20},
 }
-if VERSION != "0.2.0":  # That release validates no answer.
-    BODIES["invalid"] = make_schema_body({"oneOf": [{"type": "boolean"}, {"enum": [True, False]}]})
+BATCH_CONTENT = "".join(
+    json.dumps({"custom_id": seed, "body": PLAIN_BODY | {"seed": seed, "max_tokens": 5}}) + "\n"
+    for seed in range(2)
+)
+DOCUMENTS = {
+    "rust.pdf": make_pdf(["Spray copper against rust."]),
+    "lime.docx": make_docx("<w:p><w:r><w:t>Lime needs 2 t/ha.</w:t></w:r></w:p>"),
+    "seed.csv": b"crop,kg\nbarley,120\n",
+    "frost.txt": "Frost starts below 0 °C.".encode(),
+}
 
 
 def create_model(directory, output_directory):
@@ -105,7 +116,7 @@ def create_model(directory, output_directory):
     tokenizer = json.loads((checkpoint / "tokenizer.json").read_text())
     tokenizer["added_tokens"] = [{"id": END_TOKEN, "content": "<|end|>", "special": True}]
     documents = {
-        "tokenizer": tokenizer | ({} if VERSION == "0.2.0" else {"version": "2.0"}),
+        "tokenizer": tokenizer | {"version": "2.0"},
         "tokenizer_config": {"chat_template": CHAT_TEMPLATE, "eos_token": "<|end|>"},
         "generation_config": {"do_sample": True, "temperature": 0.6, "top_k": 40},
     }
@@ -134,8 +145,7 @@ def create_keys(directory, admin):
     for role, name in names.items():
         keys[role] = run_cooperative_command(directory, "key", "create", name)
     run_cooperative_command(directory, "key", "revoke", "José García")
-    revoked = "李娜" if VERSION == "0.2.0" else keys["revoked_by_key"]  # That release takes no key.
-    run_cooperative_command(directory, "key", "revoke", revoked)
+    run_cooperative_command(directory, "key", "revoke", keys["revoked_by_key"])
     keys["reissued"] = run_cooperative_command(directory, "key", "create", "José García")
     return keys | {"admin": admin.api_key}
 
@@ -155,14 +165,16 @@ def hold_conversation(user):
     with sync_playwright() as playwright:
         page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
         open_page(page, user)
-        for question, answer in {"Barley?": "In **April**", "Depth?": "3 cm"}.items():
-            fix_answer_text(page, answer)
+        fix_answer_length(page, 8)
+        for question in ("Barley?", "Depth?"):
             complete_turn(page, question)
+        page.get_by_role("button", name="Receipt").nth(1).wait_for()
         page.reload()
         page.locator(".answer-text").nth(1).wait_for()
         return {
             "storage": page.evaluate("({...localStorage})"),
-            "answers": page.locator(".answer-text").all_inner_texts(),
+            "answers": page.locator(".answer-text").all_text_contents(),
+            "export": download_json(page, "Export"),
         }
 
 
@@ -176,6 +188,40 @@ def exclude_devices(station, user):
         lambda: len(list(station.directory.rglob("*.evidence"))) == 3 * len(LIE_SCOPE_BY_DEVICE),
         "every coordinator has the evidence",
     )
+
+
+def fill_library(directory, user):
+    """Returns the passages by the query that finds them."""
+    paths = [directory.parent / name for name in DOCUMENTS]
+    for path in paths:
+        path.write_bytes(DOCUMENTS[path.name])
+    run_cooperative_command(directory, "library", "add", *paths)
+    return {query: search_library(user, query) for query in ("rust", "lime", "barley", "frost")}
+
+
+def create_batch(user):
+    client = connect_sdk(user)
+    file = client.files.create(file=("input.jsonl", BATCH_CONTENT.encode()), purpose="batch")
+    return client.batches.create(
+        input_file_id=file.id, endpoint="/v1/completions", completion_window="24h"
+    ).id
+
+
+def store_finished_batch(user):
+    path = f"/v1/batches/{create_batch(user)}"
+    wait_until(lambda: user.fetch_json(path)["status"] == "completed", "the batch is complete")
+    batch = user.fetch_json(path)
+    return {
+        "object": batch,
+        "output": connect_sdk(user).files.content(batch["output_file_id"]).text,
+    }
+
+
+def create_layered_model(directory, content):
+    """Returns the tokens of a model of arithmetic version 3."""
+    source = write_checkpoint(directory / "gemma", CASES["gemma3"])
+    model = import_model(source, content / "layered-model", "--weight-bits=8")
+    return {"body": PLAIN_BODY, "token_ids": compute_reference_tokens(model, PLAIN_BODY)}
 
 
 def store_requests(station, user):
@@ -215,7 +261,11 @@ def fill_station(directory, station):
         "member_keys": run_cooperative_command(directory, "key", "export"),
         "conversation": hold_conversation(member),
         "exclusions": admin.fetch_json("/v1/status")["exclusions"],
+        "passages": fill_library(directory, member),
+        "finished_batch": store_finished_batch(member),
         **store_requests(station, member),
+        "running_batch_id": create_batch(member),
+        "layered_model": create_layered_model(directory.parent, directory),
     }
 
 

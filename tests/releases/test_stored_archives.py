@@ -6,20 +6,23 @@ from dataclasses import replace
 import pytest
 from archive_support import (
     STATION,
+    connect_sdk,
     get_archive_path,
     read_stream_events,
     run_cooperative_command,
+    search_library,
     submit_request,
 )
 from playwright.sync_api import expect
 
-from api_support import call_api
+from api_support import call_api, compute_reference_tokens
+from audit_support import run_verify
 from boards.board_network import open_board_network, requires_root
 from load_tool.processes import wait_until
 from load_tool.station import Station, get_binary_path, run_command, start_station
 from pages.page_support import open_page
 
-COOPERATIVE_VERSIONS = ["0.2.0", "0.3.0", "0.4.0"]
+COOPERATIVE_VERSIONS = ["0.2.0", "0.3.0", "0.4.0", "0.5.0"]
 
 
 def extract_archive(version, directory):
@@ -121,6 +124,34 @@ def check_conversation(page, user, conversation):
     expect(page.locator(".answer-text")).to_have_text(conversation["answers"])
 
 
+def read_answer_texts(output):
+    lines = map(json.loads, output.splitlines())
+    return [line["response"]["body"]["choices"][0]["text"] for line in lines]
+
+
+def check_batches(user, expected):
+    client, finished = connect_sdk(user), expected["finished_batch"]
+    assert user.fetch_json(f"/v1/batches/{finished['object']['id']}") == finished["object"]
+    assert client.files.content(finished["object"]["output_file_id"]).text == finished["output"]
+    path = f"/v1/batches/{expected['running_batch_id']}"
+    wait_until(lambda: user.fetch_json(path)["status"] == "completed", "the batch is complete")
+    output = client.files.content(user.fetch_json(path)["output_file_id"]).text
+    assert read_answer_texts(output) == read_answer_texts(finished["output"])
+
+
+def check_data_since_0_5_0(directory, user, expected):
+    check_batches(user, expected)
+    for query, passages in expected["passages"].items():
+        assert passages
+        assert select_members(search_library(user, query), passages) == passages
+    verification = run_verify(expected["conversation"]["export"], directory / "model", directory)
+    assert verification.returncode == 0, verification.stderr
+    stored = expected["layered_model"]
+    assert (
+        compute_reference_tokens(directory / "layered-model", stored["body"]) == stored["token_ids"]
+    )
+
+
 def check_cooperative(directory, replica, expected):
     keys = expected["keys"]
     run_cooperative_command(directory, "cooperative", "sync")
@@ -146,6 +177,8 @@ def test_everything_that_a_release_stored_opens_whole(tmp_path, page, version):
     with start_station(tmp_path / "model", tmp_path / STATION) as station:
         member = check_station(station, tmp_path / "model", expected, expected["keys"]["member"])
         check_conversation(page, member, expected["conversation"])
+        if "finished_batch" in expected:
+            check_data_since_0_5_0(tmp_path, member, expected)
         check_cooperative(tmp_path, station.replicas[0], expected)
     assert len(shard_times) == 54
     assert read_shard_times(tmp_path) == shard_times
