@@ -83,8 +83,9 @@ class MessagesFormatter final : public DialectFormatter {
 
   static Json FormatBlock(const Block& block) {
     if (block.kind == BlockKind::kText) return {{"type", "text"}, {"text", block.text}};
+    // A client takes a block with an empty signature for foreign text, and returns it as a turn.
     if (block.kind == BlockKind::kReasoning)
-      return {{"type", "thinking"}, {"thinking", block.text}, {"signature", ""}};
+      return {{"type", "thinking"}, {"thinking", block.text}, {"signature", "unsigned"}};
     return {{"type", "tool_use"},
             {"id", block.call_id},
             {"name", block.function_name},

@@ -1,5 +1,6 @@
 #include "request/api_dialect.h"
 
+#include <boost/algorithm/string/erase.hpp>
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/parameter_error.h"
@@ -28,8 +29,11 @@ Status RenameParameter(ApiDialect dialect, const Status& error) {
   std::string source_name = boost::algorithm::replace_first_copy(*name, "].function.", "].");
   if (!is_responses) boost::algorithm::replace_first(source_name, "].parameters", "].input_schema");
   // The indexes of converted messages differ from those of the source, so they are omitted.
-  source_name = (is_responses ? kResponsesNames : kMessagesNames)
-                    .value(name->substr(0, name->find_first_of(".[")), source_name);
+  const std::string root_name = name->substr(0, name->find_first_of(".["));
+  source_name = (is_responses ? kResponsesNames : kMessagesNames).value(root_name, source_name);
+  if (root_name == "response_format")
+    source_name +=
+        boost::algorithm::erase_first_copy(name->substr(root_name.size()), ".json_schema");
   return {error.GetCode(), "'" + source_name + error.GetMessage().substr(1 + name->size())};
 }
 

@@ -101,7 +101,7 @@ TEST(ApiDialectTest, UnsupportedParametersAreRefusedByTheirOwnNames) {
     "max_output_tokens": {"max_output_tokens": 0}, "messages": {"messages": []}, "x": {"x": 1},
     "reasoning.summary": {"reasoning": {"summary": "concise"}},
     "text.verbosity": {"text": {"verbosity": "none"}},
-    "text.format": {"text": {"format": {"type": "json_schema"}}},
+    "text.format.schema": {"text": {"format": {"type": "json_schema"}}},
     "tools[0].type": {"tools": [{"type": "web_search"}]},
     "tools[0].name": {"tools": [{"type": "function", "name": "a b"}]},
     "input[0].type": {"input": [{"type": "item_reference", "id": "x"}]},
@@ -120,6 +120,60 @@ TEST(ApiDialectTest, UnsupportedParametersAreRefusedByTheirOwnNames) {
     "tools[0].input_examples": {"tools": [{"name": "f", "input_examples": [{}]}]},
     "messages[0].content[0].type": {"messages": [{"role": "user", "content": [{"type": "image"}]}]}
   })"));
+}
+
+// Lists the objects of a request's own structure. A schema and a call's input are the user's data.
+void ListObjectPaths(const Json& value, const Json::json_pointer& path,
+                     std::vector<Json::json_pointer>& paths) {
+  if (value.is_object()) paths.push_back(path);
+  if (!value.is_structured()) return;
+  for (const auto& member : value.items()) {
+    if (member.value() != Json::object())
+      ListObjectPaths(member.value(), path / member.key(), paths);
+  }
+}
+
+TEST(ApiDialectTest, UnknownMemberOfAnyObjectIsInThePromptOrRefusedByName) {
+  const std::vector<std::pair<ApiDialect, std::string_view>> bodies = {
+      {ApiDialect::kCompletions, R"({"messages": [
+        {"role": "user", "content": [{"type": "text", "text": "Q"}]},
+        {"role": "assistant", "tool_calls": [{"id": "1", "function": {"name": "f", "arguments": {}}}]},
+        {"role": "tool", "tool_call_id": "1", "content": "R"}],
+        "tools": [{"function": {"name": "f", "parameters": {}}}], "tool_choice": {"name": "f"},
+        "response_format": {"type": "json_schema", "json_schema": {"schema": {}}},
+        "stream_options": {"include_usage": true}})"},
+      {ApiDialect::kResponses, R"({"input": [
+        {"role": "user", "content": [{"type": "input_text", "text": "Q"}]},
+        {"type": "reasoning", "summary": [{"type": "summary_text", "text": "T"}]},
+        {"type": "function_call", "call_id": "1", "name": "f", "arguments": "{}"},
+        {"type": "function_call_output", "call_id": "1", "output": [{"type": "input_text", "text": "R"}]}],
+        "tools": [{"type": "function", "name": "f"}], "tool_choice": {"name": "f"},
+        "reasoning": {"effort": "low"}, "text": {"format": {"type": "json_schema", "schema": {}}}})"},
+      {ApiDialect::kMessages, R"({"system": [{"type": "text", "text": "S"}], "messages": [
+        {"role": "user", "content": [{"type": "text", "text": "Q"}]},
+        {"role": "assistant", "content": [{"type": "thinking", "thinking": "T"},
+          {"type": "tool_use", "id": "1", "name": "f", "input": {}}]},
+        {"role": "user", "content": [{"type": "tool_result", "tool_use_id": "1",
+          "content": [{"type": "text", "text": "R"}]}]}],
+        "tools": [{"name": "f"}], "tool_choice": {"type": "auto"}, "thinking": {"type": "disabled"},
+        "output_config": {"format": {"type": "json_schema", "schema": {}}}})"}};
+  const text::TextCodec codec = CreateChatCodec(kTaggedCall);
+  for (const auto& [dialect, text] : bodies) {
+    ASSERT_EQ(ParseDialectRequest(dialect, text, codec).GetStatus().GetMessage(), "");
+    std::vector<Json::json_pointer> paths;
+    ListObjectPaths(Json::parse(text), Json::json_pointer(), paths);
+    EXPECT_GT(paths.size(), 10);
+    for (const Json::json_pointer& path : paths) {
+      Json body = Json::parse(text);
+      body[path]["dose"] = "9 kg";
+      const auto request = ParseDialectRequest(dialect, FormatJson(body), codec);
+      std::string result = request.GetStatus().GetMessage();
+      for (const TokenId token : request.IsOk() ? request->prompt_tokens : std::vector<TokenId>())
+        result += codec.GetTokenSpelling(token);
+      EXPECT_THAT(result, ::testing::HasSubstr(request.IsOk() ? "9 kg" : "dose'"))
+          << path.to_string();
+    }
+  }
 }
 
 TEST(ApiDialectTest, DialectAndResponseOptionsShareOneStoredText) {

@@ -12,6 +12,11 @@ namespace {
 
 constexpr size_t kMaxQuotedSize = 80;
 
+const schema::MemberInfo& GetEmptyMemberInfo() {
+  static const schema::MemberInfo kMembers;
+  return kMembers;
+}
+
 void AppendSource(const Json& value, const schema::MemberInfo& members, std::string& text) {
   if (!value.is_structured()) {
     text += schema::FormatExactJson(value);
@@ -31,6 +36,9 @@ void AppendSource(const Json& value, const schema::MemberInfo& members, std::str
 }
 
 }  // namespace
+
+SourceValue::SourceValue(const Json& value, std::string name)
+    : SourceValue(value, GetEmptyMemberInfo(), std::move(name)) {}
 
 SourceValue SourceValue::GetChild(std::string_view key) const {
   return {
@@ -61,9 +69,9 @@ Result<std::string> SourceValue::ReadText() const {
     const SourceValue type = part.GetChild("type");
     if (std::find(kTextTypes.begin(), kTextTypes.end(), type.value_) == kTextTypes.end())
       return type.MakeValueError("the type of a text part, because the model reads only text");
-    CODEDLM_ASSIGN_OR_RETURN(
-        texts.emplace_back(),
-        part.GetChild(type.value_ == "refusal" ? "refusal" : "text").ReadString());
+    const char* text_key = type.value_ == "refusal" ? "refusal" : "text";
+    CODEDLM_RETURN_IF_ERROR(part.CheckTextPart(text_key));
+    CODEDLM_ASSIGN_OR_RETURN(texts.emplace_back(), part.GetChild(text_key).ReadString());
   }
   return fmt::format("{}", fmt::join(texts, "\n"));
 }
@@ -78,20 +86,32 @@ Json SourceValue::CopySource() const {
   return IsNull() ? Json() : schema::MakeVerbatimValue(FormatSource());
 }
 
-Status SourceValue::CheckMembers(const Json& rules, bool allows_other_members) const {
+Status SourceValue::CheckMembers(const Json& rules) const {
   if (!IsNull() && !value_.is_object()) return MakeValueError("an object");
-  for (const auto& entry : value_.items()) {
-    const Json& rule = GetMember(rules, entry.key());
-    const SourceValue member = GetChild(entry.key());
-    if (member.IsNull() || rule.is_string() || (rule.is_null() && allows_other_members)) continue;
-    const std::string text = member.FormatSource();
-    const auto is_equal = [&](const Json& permitted) { return FormatJson(permitted) == text; };
-    if (std::any_of(rule.begin(), rule.end(), is_equal)) continue;
-    return member.MakeProblemError(fmt::format(
-        "is not implemented: omit it or set it to {}, got {}",
-        FormatJson(rule.empty() ? Json() : rule[0]), TruncateUtf8(text, kMaxQuotedSize)));
-  }
+  for (const auto& entry : value_.items())
+    CODEDLM_RETURN_IF_ERROR(GetChild(entry.key()).CheckRule(GetMember(rules, entry.key())));
   return {};
+}
+
+Status SourceValue::CheckRule(const Json& rule) const {
+  const bool is_empty = value_.empty() || value_ == Json("");
+  if (IsNull() || rule.is_string() || (rule.empty() && is_empty)) return {};
+  const std::string text = FormatSource();
+  const auto is_equal = [&](const Json& permitted) { return FormatJson(permitted) == text; };
+  if (std::any_of(rule.begin(), rule.end(), is_equal)) return {};
+  return MakeProblemError(fmt::format("is not implemented: omit it or set it to {}, got {}",
+                                      FormatJson(rule.empty() ? Json() : rule[0]),
+                                      TruncateUtf8(text, kMaxQuotedSize)));
+}
+
+Status SourceValue::CheckTextPart(const std::string& text_key) const {
+  // These concern a provider's cache, or describe the text of an earlier answer.
+  Json rules = {{text_key, "any"}};
+  for (const char* key : {"type", "id", "index", "cache_control", "prompt_cache_breakpoint",
+                          "annotations", "citations", "logprobs", "parsed", "parsed_output"}) {
+    rules[key] = "any";
+  }
+  return CheckMembers(rules);
 }
 
 Status SourceValue::MakeValueError(std::string_view expected) const {
@@ -131,12 +151,13 @@ Result<Json> CopyOtherParameters(const SourceValue& body, const Json& rules, Jso
   // The answers of these APIs have no member for the results of these parameters.
   static const Json kCommonRules =
       Json::parse(R"({"logprobs": [false], "top_logprobs": [0], "return_token_ids": [false]})");
-  CODEDLM_RETURN_IF_ERROR(body.CheckMembers(kCommonRules, /*allows_other_members=*/true));
-  CODEDLM_RETURN_IF_ERROR(body.CheckMembers(rules, /*allows_other_members=*/true));
   for (const auto& entry : body.GetJson().items()) {
     const SourceValue member = body.GetChild(entry.key());
-    if (member.IsNull() || rules.contains(entry.key()) || kCommonRules.contains(entry.key()))
+    const Json& rule = GetMember(rules.contains(entry.key()) ? rules : kCommonRules, entry.key());
+    if (member.IsNull() || !rule.is_null()) {
+      CODEDLM_RETURN_IF_ERROR(member.CheckRule(rule));
       continue;
+    }
     if (!chat[entry.key()].is_null()) return MakeUnknownParameterError(entry.key());
     chat[entry.key()] = member.CopySource();
   }

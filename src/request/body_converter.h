@@ -19,6 +19,8 @@ class SourceValue {
   // `value` is from ParseExactJson, which has filled `members`. Both must outlive this object.
   SourceValue(const Json& value, const schema::MemberInfo& members, std::string name = "")
       : value_(value), members_(members), name_(std::move(name)) {}
+  // For a value whose order of members is unknown.
+  SourceValue(const Json& value, std::string name);
 
   const Json& GetJson() const { return value_; }
   bool IsNull() const { return value_.is_null(); }
@@ -34,8 +36,12 @@ class SourceValue {
   Json CopySource() const;
 
   // Requires null or an object. `rules` maps a member's name to "any" or to its permitted values
-  // besides null. A member without a rule is an error, unless `allows_other_members`.
-  Status CheckMembers(const Json& rules, bool allows_other_members = false) const;
+  // besides null. A member without a rule is an error, unless it is empty.
+  Status CheckMembers(const Json& rules) const;
+  // Checks one member against its entry of such rules, which is null if it has none.
+  Status CheckRule(const Json& rule) const;
+  // As CheckMembers, for a part whose text is its member `text_key`.
+  Status CheckTextPart(const std::string& text_key) const;
   Status MakeValueError(std::string_view expected) const;
   Status MakeProblemError(std::string_view problem) const;
 

@@ -1,7 +1,6 @@
 #include "request/chat_request.h"
 
 #include <algorithm>
-#include <array>
 #include <boost/algorithm/string/trim.hpp>
 #include <cctype>
 #include <map>
@@ -9,6 +8,7 @@
 
 #include "base/digest.h"
 #include "base/utf8.h"
+#include "request/body_converter.h"
 #include "request/prompt_completeness.h"
 #include "request/tool_results.h"
 #include "text/json_text.h"
@@ -31,13 +31,15 @@ Result<std::string> ParseContent(const std::string& name, const Json& content) {
     const Json& part = content[index];
     const Json& type = GetMember(part, "type");
     const bool is_text_part = type == "text" || type == "input_text" || type == "output_text";
-    const Json& part_text = is_text_part        ? GetMember(part, "text")
-                            : type == "refusal" ? GetMember(part, "refusal")
-                                                : part;
+    const char* text_key = is_text_part ? "text" : "refusal";
+    const Json& part_text = is_text_part || type == "refusal" ? GetMember(part, text_key) : part;
+    const std::string part_name = fmt::format("{}[{}]", name, index);
     if (!part_text.is_string()) {
-      return MakeParameterError(fmt::format("{}[{}]", name, index),
-                                R"(a part of the form {"type": "text", "text": STRING})", part);
+      return MakeParameterError(part_name, R"(a part of the form {"type": "text", "text": STRING})",
+                                part);
     }
+    if (part.is_object())
+      CODEDLM_RETURN_IF_ERROR(SourceValue(part, part_name).CheckTextPart(text_key));
     if (index > 0) text += '\n';
     text += part_text.get_ref<const std::string&>();
   }
@@ -72,79 +74,60 @@ Result<std::string> ParseText(const std::string& name, const Json& object, std::
   return MakeParameterError(fmt::format("{}.{}", name, key), "a string", value);
 }
 
-bool HasData(const Json& member) {
-  return !member.empty() && member != Json("") && !member.is_boolean();
-}
-
-// A call without `arguments` has none, unless another member may hold them.
-Status CheckUnreadArguments(const std::string& name, const Json& call) {
-  const Json& function = call["function"];
-  const Json& arguments = GetMember(function, "arguments");
-  const bool is_empty =
-      arguments == Json("") || arguments == Json("{}") || arguments == Json::object();
-  if (!arguments.is_null() && !is_empty) return {};
-  constexpr std::array<std::string_view, 9> kArgumentKeys = {"arguments", "args",   "parameters",
-                                                             "params",    "input",  "argument",
-                                                             "kwargs",    "inputs", "tool_input"};
-  for (const Json* object : {&function, &call}) {
-    for (const auto& [key, member] : object->items()) {
-      const bool may_hold_arguments =
-          std::ranges::count(kArgumentKeys, key) > 0 ||
-          (object == &function && arguments.is_null() && !member.is_number() && key != "name" &&
-           key != "description");
-      if (&member != &arguments && HasData(member) && may_hold_arguments) {
-        return MakeParameterError(
-            name + ".function.arguments",
-            fmt::format("is missing, and the member {} is not read", AbbreviateJson(key)));
-      }
-    }
-  }
-  return {};
+Status CheckCallMembers(const SourceValue& call) {
+  static const Json kCallRules = Json::parse(R"({
+    "type": ["function"], "id": "any", "call_id": "any", "function": "any", "index": "any",
+    "extra_content": "any", "provider_specific_fields": "any"})");
+  static const Json kFunctionRules = Json::parse(R"({
+    "name": "any", "arguments": "any", "parsed_arguments": "any", "description": "any",
+    "index": "any"})");
+  CODEDLM_RETURN_IF_ERROR(call.CheckMembers(kCallRules));
+  const SourceValue function = call.GetChild("function");
+  CODEDLM_RETURN_IF_ERROR(function.CheckMembers(kFunctionRules));
+  if (!function.GetChild("arguments").IsNull()) return {};
+  return function.GetChild("parsed_arguments").CheckRule(nullptr);
 }
 
 // Leaves the arguments to ReadArguments.
 Result<text::ToolCall> ParseToolCall(const std::string& name, const Json& call) {
   const Json& function = GetMember(call, "function");
   if (!function.is_object()) return MakeParameterError(name + ".function", "an object", function);
-  CODEDLM_RETURN_IF_ERROR(CheckUnreadArguments(name, call));
+  CODEDLM_RETURN_IF_ERROR(CheckCallMembers(SourceValue(call, name)));
   text::ToolCall result{.id = ParseCallId(GetMember(call, "id"))};
   if (result.id.empty()) result.id = ParseCallId(GetMember(call, "call_id"));
   CODEDLM_ASSIGN_OR_RETURN(result.name, ParseText(name + ".function", function, "name"));
   return result;
 }
 
-// Clients add metadata to messages, so unknown members are ignored unless they may hold its text.
-Status CheckUnreadMembers(const std::string& name, const Json& value,
-                          const text::ChatMessage& message) {
-  for (const char* key :
-       {"function_call", "audio", "images", "attachments", "experimental_attachments", "toolCalls",
-        "toolCallId", "toolInvocations", "image_url", "input_audio"}) {
-    if (const Json& member = GetMember(value, key); !member.empty() && member != Json(""))
-      return MakeParameterError(fmt::format("{}.{}", name, key), "is not implemented");
-  }
-  if (text::SkipWhitespace(message.content, 0) < message.content.size()) return {};
-  constexpr std::array<std::string_view, 7> kIdentityKeys = {
-      "role", "name", "tool_name", "tool_call_id", "call_id", "tool_use_id", "id"};
-  // In a message of the assistant, these are a client's own records.
-  constexpr std::array<std::string_view, 20> kDataKeys = {
-      "output",      "result",      "results", "response", "error",    "data",    "value",
-      "body",        "contents",    "message", "input",    "prompt",   "outputs", "tool_output",
-      "tool_result", "observation", "stdout",  "stderr",   "question", "query"};
-  const bool lacks_content = GetMember(value, "content").is_null() && message.tool_calls.empty() &&
-                             message.reasoning.empty();
-  for (const auto& [key, member] : value.items()) {
-    const bool is_data_key = message.role != "assistant" && std::ranges::count(kDataKeys, key) > 0;
-    const bool is_boolean_result =
-        is_data_key && member.is_boolean() && (key != "error" || member == true);
-    const bool may_hold_text = key == "parts" || key == "text" || is_data_key ||
-                               (lacks_content && std::ranges::count(kIdentityKeys, key) == 0);
-    if (is_boolean_result || (HasData(member) && may_hold_text)) {
-      return MakeParameterError(
-          name + ".content",
-          fmt::format("has no text, and the member {} is not read", AbbreviateJson(key)));
+// The members of a message that are read, and then the records that SDKs and front ends add.
+const Json& GetMessageRules() {
+  static const Json kRules = Json::parse(R"({
+    "role": "any", "content": "any", "refusal": "any", "name": "any", "tool_calls": "any",
+    "reasoning_content": "any", "reasoning": "any", "thinking": "any", "tool_name": "any",
+    "tool_call_id": "any", "call_id": "any", "tool_use_id": "any", "id": "any",
+
+    "annotations": "any", "cache_control": "any", "created": "any", "createdAt": "any",
+    "created_at": "any", "extra_content": "any", "finish_reason": "any", "index": "any",
+    "logprobs": "any", "metadata": "any", "model": "any", "parsed": "any", "phase": "any",
+    "provider_specific_fields": "any", "response_metadata": "any", "timestamp": "any",
+    "type": "any", "usage": "any", "usage_metadata": "any",
+    "is_error": [false], "prefix": [false], "status": ["completed", "success"]})");
+  return kRules;
+}
+
+// Reads DeepSeek's, vLLM's and Ollama's names. Some clients send the same text under several.
+Result<std::string> ParseReasoning(const std::string& name, const Json& message) {
+  std::string reasoning;
+  for (const char* key : {"reasoning_content", "reasoning", "thinking"}) {
+    CODEDLM_ASSIGN_OR_RETURN(std::string text, ParseText(name, message, key));
+    if (reasoning.empty()) {
+      reasoning = std::move(text);
+    } else if (!text.empty() && text != reasoning) {
+      return MakeParameterError(fmt::format("{}.{}", name, key),
+                                "differs from the message's reasoning under another name");
     }
   }
-  return {};
+  return reasoning;
 }
 
 Result<text::ChatMessage> ParseMessage(const std::string& name, const Json& value) {
@@ -160,11 +143,7 @@ Result<text::ChatMessage> ParseMessage(const std::string& name, const Json& valu
   CODEDLM_ASSIGN_OR_RETURN(const std::string refusal, ParseText(name, value, "refusal"));
   message.content += (message.content.empty() || refusal.empty() ? "" : "\n") + refusal;
   CODEDLM_ASSIGN_OR_RETURN(message.name, ParseText(name, value, "name"));
-  // DeepSeek's, vLLM's and Ollama's names. Some clients send the same text under several.
-  for (const char* key : {"reasoning_content", "reasoning", "thinking"}) {
-    if (!message.reasoning.empty()) break;
-    CODEDLM_ASSIGN_OR_RETURN(message.reasoning, ParseText(name, value, key));
-  }
+  CODEDLM_ASSIGN_OR_RETURN(message.reasoning, ParseReasoning(name, value));
   const Json& calls = GetMember(value, "tool_calls");
   if (!calls.empty() && (!calls.is_array() || role != "assistant")) {
     return MakeParameterError(name + ".tool_calls", "an array in a message of the assistant",
@@ -179,7 +158,7 @@ Result<text::ChatMessage> ParseMessage(const std::string& name, const Json& valu
   if (role == "tool" && message.name.empty()) {  // Ollama's name.
     CODEDLM_ASSIGN_OR_RETURN(message.name, ParseText(name, value, "tool_name"));
   }
-  CODEDLM_RETURN_IF_ERROR(CheckUnreadMembers(name, value, message));
+  CODEDLM_RETURN_IF_ERROR(SourceValue(value, name).CheckMembers(GetMessageRules()));
   return message;
 }
 

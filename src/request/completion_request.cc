@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "request/body_converter.h"
 #include "request/chat_request.h"
 #include "request/inference_request.h"
 #include "request/parameter_reader.h"
@@ -51,9 +52,10 @@ Result<answer::ResponseOptions> ReadResponseOptions(ParameterReader& reader, boo
   CODEDLM_ASSIGN_OR_RETURN(response.is_streamed, reader.ReadFlag("stream"));
   CODEDLM_ASSIGN_OR_RETURN(response.includes_token_ids, reader.ReadFlag("return_token_ids"));
   const Json& options = reader.ReadValue("stream_options");
-  if (!options.is_null() && !options.is_object()) {
-    return MakeParameterError("stream_options", "an object", options);
-  }
+  // None of the others changes the answer.
+  static const Json kRules = {
+      {"include_usage", "any"}, {"include_obfuscation", "any"}, {"continuous_usage_stats", "any"}};
+  CODEDLM_RETURN_IF_ERROR(SourceValue(options, "stream_options").CheckMembers(kRules));
   CODEDLM_ASSIGN_OR_RETURN(response.includes_stream_usage,
                            ParameterReader(options).ReadFlag("include_usage"));
   return response;

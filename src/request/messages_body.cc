@@ -10,6 +10,10 @@ Status AppendBlockText(const SourceValue& text, const char* key, Json& message) 
 }
 
 Status AddToolUse(const SourceValue& block, Json& message) {
+  static const Json kRules = Json::parse(R"({
+    "type": "any", "id": "any", "name": "any", "input": "any", "cache_control": "any",
+    "caller": [{"type": "direct"}]})");
+  CODEDLM_RETURN_IF_ERROR(block.CheckMembers(kRules));
   const SourceValue input = block.GetChild("input");
   if (!input.GetJson().is_object()) return input.MakeValueError("an object");
   CODEDLM_ASSIGN_OR_RETURN(
@@ -34,13 +38,19 @@ Status AddToolResult(const SourceValue& block, Json& messages) {
 // A result becomes one of `messages`, and any other block a part of `message`.
 Status AddBlock(const SourceValue& block, Json& message, Json& messages) {
   const SourceValue type = block.GetChild("type");
-  if (type.GetJson() == "text") return AppendBlockText(block.GetChild("text"), "content", message);
+  if (type.GetJson() == "text") {
+    CODEDLM_RETURN_IF_ERROR(block.CheckTextPart("text"));
+    return AppendBlockText(block.GetChild("text"), "content", message);
+  }
   if (message["role"] != "assistant") {
     if (type.GetJson() == "tool_result") return AddToolResult(block, messages);
     return type.MakeValueError("text or tool_result, because the model reads only text");
   }
   if (type.GetJson() == "tool_use") return AddToolUse(block, message);
   if (type.GetJson() != "thinking") return type.MakeValueError("text, thinking or tool_use");
+  static const Json kRules = Json::parse(
+      R"({"type": "any", "thinking": "any", "signature": "any", "cache_control": "any"})");
+  CODEDLM_RETURN_IF_ERROR(block.CheckMembers(kRules));
   return AppendBlockText(block.GetChild("thinking"), "reasoning_content", message);
 }
 
@@ -132,7 +142,8 @@ Result<Json> ConvertMessagesBody(const SourceValue& body) {
   static const Json kRules = Json::parse(R"({
     "messages": "any", "system": "any", "stop_sequences": "any", "tools": "any",
     "tool_choice": "any", "thinking": "any", "output_config": "any", "metadata": "any",
-    "cache_control": "any", "speed": ["standard"], "container": [], "inference_geo": []})");
+    "cache_control": "any", "speed": ["standard"], "container": [], "inference_geo": [],
+    "thread": []})");
   const SourceValue output = body.GetChild("output_config");
   CODEDLM_RETURN_IF_ERROR(output.CheckMembers({{"effort", "any"}, {"format", "any"}}));
   Json chat = {{"stop", body.GetChild("stop_sequences").CopySource()},

@@ -118,11 +118,11 @@ TEST_F(PromptFidelityTest, TextOutsideTheContentIsRefused) {
         R"("role": "tool", "result": false)", R"("role": "tool", "content": " ", "output": 12)",
         R"("role": "assistant", "text": "A", "tool_calls": [{"function": {"name": "f"}}])"}) {
     EXPECT_THAT(RenderPrompt(fmt::format("{{{}}}", members)),
-                HasSubstr("'messages[0].content' has no text, and the member"));
+                ::testing::ContainsRegex(R"('messages\[0\]\.[a-z]+' is not implemented)"));
   }
   EXPECT_THAT(RenderPrompt(R"({"role": "user", "content": "Q", "attachments": [{"url": "a"}]})"),
               HasSubstr("'messages[0].attachments' is not implemented"));
-  EXPECT_EQ(RenderPrompt(R"({"role": "user", "content": "Q", "parts": ["Q"], "createdAt": 1},
+  EXPECT_EQ(RenderPrompt(R"({"role": "user", "content": "Q", "parts": [], "createdAt": 1},
       {"role": "assistant", "content": null, "annotations": [], "refusal": null, "id": "a"})"),
             "Q</s></s>");
 }
@@ -308,12 +308,13 @@ TEST_F(PromptFidelityTest, CallDataUnderAnotherNameIsRefused) {
                            R"("function": {"name": "f", "arguments": {}, "args": {"x": 1}})",
                            R"("function": {"name": "f", "arguments": "{}", "args": {"x": 1}})",
                            R"("function": {"name": "f"}, "arguments": {"x": 1})"}) {
-    EXPECT_THAT(render_call(call), HasSubstr("tool_calls[0].function.arguments' is missing"));
+    EXPECT_THAT(render_call(call),
+                ::testing::ContainsRegex("tool_calls.0.[.a-z]+' is not implemented"));
   }
   const std::string_view call = R"("type": "function", "index": 0, "extra_content": {"a": 1},
       "function": {"name": "f", "index": 0, "parameters": {}, "parsed_arguments": null})";
   EXPECT_THAT(render_call(call, R"("content": "", "output": "9%")"),
-              HasSubstr(R"(has no text, and the member "output")"));
+              HasSubstr("'messages[1].output' is not implemented"));
   EXPECT_THAT(render_call(call, R"("content": "", "status": "success", "error": null)"),
               StartsWith("<tool_call>"));
 }
@@ -323,21 +324,30 @@ TEST_F(PromptFidelityTest, SynonymsOfDataMembersAreRefused) {
     const Json call = {{"function", {{"name", "f"}, {"arguments", "{}"}, {key, {{"x", 1}}}}}};
     EXPECT_THAT(
         RenderPrompt(FormatJson({{"role", "assistant"}, {"tool_calls", Json::array({call})}})),
-        HasSubstr("arguments' is missing"));
+        HasSubstr(fmt::format("function.{}' is not implemented", key)));
   }
   const auto render_member = [&](const char* content, const char* key, const char* value) {
     return RenderPrompt(FormatJson({{"role", "user"}, {"content", content}, {key, value}}));
   };
   for (const char* key : {"outputs", "tool_output", "tool_result", "observation", "stdout",
                           "stderr", "question", "query"}) {
-    EXPECT_THAT(render_member("", key, "9%"), HasSubstr("has no text, and the member"));
     EXPECT_EQ(render_member("", key, ""), "</s>");
-    EXPECT_EQ(render_member("Q", key, "9%"), "Q</s>");
+    for (const char* content : {"", "Q"}) {
+      EXPECT_THAT(render_member(content, key, "9%"),
+                  HasSubstr(fmt::format("'messages[0].{}' is not implemented", key)));
+    }
   }
   for (const char* key : {"image_url", "input_audio"}) {
     EXPECT_THAT(render_member("Q", key, "data"), HasSubstr("is not implemented"));
     EXPECT_EQ(render_member("Q", key, ""), "Q</s>");
   }
+}
+
+TEST_F(PromptFidelityTest, ReasoningUnderTwoNamesMustBeEqual) {
+  const std::string start = R"({"role": "assistant", "content": "A", "reasoning_content": "R", )";
+  EXPECT_THAT(RenderPrompt(start + R"("thinking": "R"})"), HasSubstr("A</s>"));
+  EXPECT_THAT(RenderPrompt(start + R"("thinking": "S"})"),
+              HasSubstr("'messages[0].thinking' differs"));
 }
 
 TEST_F(PromptFidelityTest, ValueCountIsLimited) {

@@ -12,6 +12,9 @@ Json& GetAssistantMessage(Json& messages, bool can_follow_content) {
 }
 
 Status AddMessage(const SourceValue& item, Json& messages) {
+  static const Json kRules = Json::parse(R"({
+    "type": "any", "role": "any", "content": "any", "id": "any", "status": "any", "phase": "any"})");
+  CODEDLM_RETURN_IF_ERROR(item.CheckMembers(kRules));
   const SourceValue role = item.GetChild("role");
   const Json& name = role.GetJson();
   if (name != "system" && name != "developer" && name != "user" && name != "assistant")
@@ -28,17 +31,25 @@ Status AddMessage(const SourceValue& item, Json& messages) {
 }
 
 Status AddReasoning(const SourceValue& item, Json& messages) {
+  // The summary and the encrypted content are other forms of the text.
+  static const Json kRules = Json::parse(R"({
+    "type": "any", "content": "any", "summary": "any", "encrypted_content": "any", "id": "any",
+    "status": "any"})");
+  CODEDLM_RETURN_IF_ERROR(item.CheckMembers(kRules));
   const bool has_content = !item.GetChild("content").GetJson().empty();
   CODEDLM_ASSIGN_OR_RETURN(const std::string text,
                            item.GetChild(has_content ? "content" : "summary").ReadText());
-  if (text.empty()) return item.CheckMembers({{"encrypted_content", Json::array({""})}}, true);
+  if (text.empty()) return item.GetChild("encrypted_content").CheckRule(nullptr);
   AppendMessageText(GetAssistantMessage(messages, /*can_follow_content=*/false),
                     "reasoning_content", text);
   return {};
 }
 
 Status AddCall(const SourceValue& item, Json& messages) {
-  CODEDLM_RETURN_IF_ERROR(item.CheckMembers({{"namespace", Json::array()}}, true));
+  static const Json kRules = Json::parse(R"({
+    "type": "any", "call_id": "any", "name": "any", "arguments": "any", "parsed_arguments": "any",
+    "id": "any", "status": "any", "async": [false], "caller": [{"type": "direct"}]})");
+  CODEDLM_RETURN_IF_ERROR(item.CheckMembers(kRules));
   CODEDLM_ASSIGN_OR_RETURN(std::string arguments, item.GetChild("arguments").ReadString());
   CODEDLM_ASSIGN_OR_RETURN(Json call, ConvertCall(item.GetChild("call_id"), item.GetChild("name"),
                                                   std::move(arguments)));
@@ -48,6 +59,11 @@ Status AddCall(const SourceValue& item, Json& messages) {
 }
 
 Status AddCallOutput(const SourceValue& item, Json& messages) {
+  // The call has the name.
+  static const Json kRules = Json::parse(R"({
+    "type": "any", "call_id": "any", "output": "any", "id": "any", "name": "any",
+    "status": ["completed"], "caller": [{"type": "direct"}]})");
+  CODEDLM_RETURN_IF_ERROR(item.CheckMembers(kRules));
   const SourceValue output = item.GetChild("output");
   if (output.IsNull()) return output.MakeProblemError("is required");
   Json message = {{"role", "tool"}};
@@ -93,7 +109,7 @@ Result<Json> ConvertInput(const SourceValue& body) {
 Result<Json> ConvertFunctionTools(const SourceValue& source) {
   static const Json kRules = Json::parse(R"({
     "type": "any", "name": "any", "description": "any", "parameters": "any", "strict": "any",
-    "allowed_callers": [["direct"]], "defer_loading": [false]})");
+    "allowed_callers": [["direct"]], "defer_loading": [false], "async": [false]})");
   CODEDLM_ASSIGN_OR_RETURN(const auto elements, source.ListElements());
   Json tools;
   for (const SourceValue& tool : elements) {

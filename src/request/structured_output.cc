@@ -1,6 +1,7 @@
 #include "request/structured_output.h"
 
 #include "answer/tool_call_scanner.h"
+#include "request/body_converter.h"
 #include "schema/schema_outline.h"
 
 namespace codedlm::request {
@@ -16,6 +17,20 @@ constexpr std::string_view kFenceOpening = "```json\n";
 
 constexpr std::string_view kObjectSchema = R"({"type":"object"})";
 
+// llama-server takes the members of `json_schema` beside the type, as the Responses API does.
+Status CheckFormatMembers(const Json& value) {
+  static const Json kRules = Json::parse(R"({
+    "type": "any", "schema": "any", "json_schema": "any", "description": "any", "name": "any",
+    "strict": "any"})");
+  const SourceValue format(value, "response_format");
+  for (const SourceValue& level : {format, format.GetChild("json_schema")}) {
+    CODEDLM_RETURN_IF_ERROR(level.CheckMembers(kRules));
+    if (const SourceValue description = level.GetChild("description"); !description.IsNull())
+      CODEDLM_RETURN_IF_ERROR(description.ReadString().GetStatus());
+  }
+  return {};
+}
+
 // Returns nullptr for an answer in plain text. The result lives as long as `reader`.
 Result<const schema::Schema*> ReadResponseSchema(ParameterReader& reader) {
   static const schema::Schema kAnyObject = schema::Schema::parse(kObjectSchema);
@@ -27,13 +42,13 @@ Result<const schema::Schema*> ReadResponseSchema(ParameterReader& reader) {
     return MakeParameterError("response_format.type", "json_schema if a schema is given", type);
   if (has_schema && !GetMember(GetMember(value, "json_schema"), "schema").is_null())
     return MakeParameterError("response_format", "has both schema and json_schema.schema");
-  if (value.is_null() || type == "text") return nullptr;
-  if (type != "json_object" && type != "json_schema") {
+  if (!value.is_null() && type != "text" && type != "json_object" && type != "json_schema") {
     return MakeParameterError("response_format",
                               "an object whose type is text, json_object or json_schema", value);
   }
+  CODEDLM_RETURN_IF_ERROR(CheckFormatMembers(value));
+  if (value.is_null() || type == "text") return nullptr;
   const Json& format = reader.ReadExactValue("response_format");
-  // llama-server takes the schema beside the type.
   if (has_schema) return &format["schema"];
   if (type == "json_object" && !has_nested_schema) return &kAnyObject;
   const Json& schema = GetMember(GetMember(format, "json_schema"), "schema");
@@ -94,9 +109,11 @@ Status AddOutline(ParameterReader& reader, const schema::Schema& schema, bool is
   format.is_wrapped = is_chat && outline->is_wrapped;
   const bool may_call = !format.functions.empty();
   if (!may_call) format.opening = FormatValueOpening(*outline, is_chat);
-  const Json& description =
-      GetMember(GetMember(reader.ReadValue("response_format"), "json_schema"), "description");
-  if (description.is_string()) output.instructions = description.get<std::string>() + "\n";
+  const Json& value = reader.ReadValue("response_format");
+  for (const Json* level : {&value, &GetMember(value, "json_schema")}) {
+    if (const Json& description = GetMember(*level, "description"); description.is_string())
+      output.instructions += description.get<std::string>() + "\n";
+  }
   output.instructions +=
       fmt::format("{} {}{}", may_call ? "If you call no function, answer" : "Answer",
                   kOutlineInstructions, outline->text);
@@ -115,8 +132,15 @@ Result<std::optional<StructuredOutput>> ReadStructuredOutput(ParameterReader& re
     AddFunctions(codec.GetChatFormat(), offer, schema != nullptr, output);
   const bool has_json_content = schema != nullptr && !offer.is_call_required;
   if (has_json_content) output.format.content_schema = schema::FormatExactJson(*schema);
-  CODEDLM_RETURN_IF_ERROR(MakeSchemaError(has_json_content ? "response_format" : "tools",
-                                          answer::CheckSchemas(output.format)));
+  if (const Status status = answer::CheckSchemas(output.format); !status.IsOk()) {
+    if (has_json_content) return MakeSchemaError("response_format", status);
+    const bool can_skip_validation = schema == nullptr && !offer.is_call_required;
+    return MakeSchemaError(
+        "tools", MakeError(status.GetCode(), "{}{}", status.GetMessage(),
+                           can_skip_validation ? R"(; with "strict": false, a function's calls )"
+                                                 "are delivered without validation"
+                                               : ""));
+  }
   if (has_json_content) CODEDLM_RETURN_IF_ERROR(AddOutline(reader, *schema, is_chat, output));
   return std::optional(std::move(output));
 }

@@ -254,14 +254,22 @@ TEST(StructuredOutputTest, UntaggedCallOfAnOfferedFunctionIsNeverContent) {
   }
 }
 
-TEST(StructuredOutputTest, OptionalCallNeedsItsSchemaOnlyIfStrictOrBesideAResponseFormat) {
+TEST(StructuredOutputTest, OptionalCallNeedsItsSchemaUnlessStrictIsFalse) {
   const text::TextCodec codec = CreateChatCodec(kTaggedCall);
   const std::string call = AddCallTags(R"({"name": "rain", "arguments": {"z": 10}})");
-  EXPECT_EQ(DescribeAnswer(codec, kOfferedTools, call), R"(|rain{"z": 10})");
-  EXPECT_THAT(DescribeAnswer(codec, R"("tools": [{"function": {"name": "rain", "strict": true,
-                             "parameters": {"properties": {"z": {"maximum": 9}}}}}])",
-                             call),
-              IsInvalid("the call of rain is not valid"));
+  const auto make_tools = [](std::string_view strict, std::string_view rule) {
+    return fmt::format(R"("tools": [{{"function": {{"name": "rain", "strict": {},
+                       "parameters": {{"properties": {{"z": {{{}}}}}}}}}}}])",
+                       strict, rule);
+  };
+  for (const char* strict : {"true", "null"}) {
+    EXPECT_THAT(DescribeAnswer(codec, make_tools(strict, R"("maximum": 9)"), call),
+                IsInvalid("the call of rain is not valid"));
+    EXPECT_THAT(RenderChat(codec, make_tools(strict, R"("type": "int")")),
+                HasSubstr(R"(; with "strict": false)"));
+  }
+  for (const char* rule : {R"("maximum": 9)", R"("type": "int")"})
+    EXPECT_EQ(DescribeAnswer(codec, make_tools("false", rule), call), R"(|rain{"z": 10})");
   const std::string members = AddTools(MakeResponseFormat(kDoseSchema));
   EXPECT_THAT(DescribeAnswer(codec, members, call), IsInvalid("'maximum'"));
   EXPECT_EQ(DescribeAnswer(codec, members, AddCallTags(kRainCall)), R"(|rain{"z": 1})");

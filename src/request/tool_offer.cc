@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "answer/answer_format.h"
+#include "request/body_converter.h"
 #include "schema/exact_json.h"
 
 namespace codedlm::request {
@@ -26,6 +27,14 @@ constexpr std::string_view kResultInstructions =
 
 bool IsValidFunctionName(const Json& name) {
   return name.is_string() && answer::IsValidFunctionName(name.get_ref<const std::string&>());
+}
+
+// The prompt has all members of the function.
+Status CheckToolMembers(const SourceValue& tool) {
+  static const Json kRules = {{"type", "any"}, {"function", "any"}, {"cache_control", "any"}};
+  CODEDLM_RETURN_IF_ERROR(tool.CheckMembers(kRules));
+  const SourceValue description = tool.GetChild("function").GetChild("description");
+  return description.IsNull() ? Status() : description.ReadString().GetStatus();
 }
 
 Status CheckTools(const Json& tools) {
@@ -52,6 +61,7 @@ Status CheckTools(const Json& tools) {
     if (!schema.is_null() && !schema.is_object()) {
       return MakeParameterError(name + ".function.parameters", "a JSON schema", schema);
     }
+    CODEDLM_RETURN_IF_ERROR(CheckToolMembers(SourceValue(tools[index], name)));
   }
   return {};
 }
@@ -67,7 +77,7 @@ ToolOffer::Function CompleteFunction(OrderedJson& function, const Json& exact_to
       has_parameters ? schema::FormatExactJson(parameters) : R"({"additionalProperties":false})";
   if (!parameters.contains("type")) schema.insert(schema.size() - 1, R"(,"type":"object")");
   return {function["name"].get<std::string>(), std::move(schema),
-          function.value("strict", OrderedJson()) == true};
+          function.value("strict", OrderedJson()) != false};
 }
 
 struct ToolChoice {
@@ -93,6 +103,8 @@ Result<ToolChoice> ParseToolChoice(const Json& value) {
     is_valid = is_valid && (!tools.empty() || choice.mode == "none");
   } else if (value.is_object()) {
     choice = {"required", {GetMember(get_inner(value, "function"), "name")}, true};
+    static const Json kRules = {{"type", "any"}, {"function", "any"}, {"name", "any"}};
+    CODEDLM_RETURN_IF_ERROR(SourceValue(value, "tool_choice").CheckMembers(kRules));
   }
   if (is_valid && (choice.mode == "none" || choice.mode == "auto" || choice.mode == "required") &&
       std::ranges::all_of(choice.names, IsValidFunctionName)) {

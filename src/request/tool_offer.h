@@ -12,8 +12,8 @@ namespace codedlm::request {
 struct ToolOffer {
   struct Function {
     std::string name;
-    std::string schema;      // JSON text, with exact numbers.
-    bool is_strict = false;  // A call must fit `schema`, even if the model is free not to call.
+    std::string schema;     // JSON text, with exact numbers.
+    bool is_strict = true;  // A call must fit `schema`, even if the model is free not to call.
   };
 
   OrderedJson tools;  // What the prompt describes: OpenAI's array, or null for none.

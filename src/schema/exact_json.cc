@@ -113,7 +113,7 @@ void AppendValueText(const ExactJson& value, bool is_canonical, std::string& tex
     }
     text += value.is_object() ? '}' : ']';
   } else {
-    text += value.dump();
+    text += value.dump(-1, ' ', false, ExactJson::error_handler_t::replace);
   }
 }
 

@@ -60,7 +60,13 @@ TypeSet SchemaDocument::GetValueType(const ExactJson& value) const {
   return is_integer ? kIntegerType : kFractionType;
 }
 
-SchemaList SchemaDocument::ExpandSchemas(const SchemaList& schemas, StepBudget& budget) const {
+const Schema* SchemaDocument::FindReferenceTarget(const ExactJson& value) const {
+  const auto entry = schemas_.find(&value);
+  if (entry == schemas_.end() || FindKeyword(value, "$ref") == nullptr) return nullptr;
+  return entry->second.conjuncts.front();  // "$ref" sorts before "allOf".
+}
+
+SchemaList SchemaDocument::ListConjuncts(const SchemaList& schemas, StepBudget& budget) const {
   SchemaList expanded_schemas;
   std::set<const Schema*> visited_schemas;
   SchemaList stack(schemas.rbegin(), schemas.rend());
@@ -69,9 +75,16 @@ SchemaList SchemaDocument::ExpandSchemas(const SchemaList& schemas, StepBudget& 
     stack.pop_back();
     if (!visited_schemas.insert(schema).second) continue;
     const CheckedSchema& checked = schemas_.at(schema);
-    if (checked.has_own_keywords) expanded_schemas.push_back(schema);
+    expanded_schemas.push_back(schema);
     stack.insert(stack.end(), checked.conjuncts.rbegin(), checked.conjuncts.rend());
   }
+  return expanded_schemas;
+}
+
+SchemaList SchemaDocument::ExpandSchemas(const SchemaList& schemas, StepBudget& budget) const {
+  SchemaList expanded_schemas = ListConjuncts(schemas, budget);
+  std::erase_if(expanded_schemas,
+                [this](const Schema* schema) { return !HasOwnKeywords(*schema); });
   return expanded_schemas;
 }
 

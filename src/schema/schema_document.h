@@ -18,6 +18,7 @@ inline constexpr TypeSet kNullType = 1;
 inline constexpr TypeSet kBooleanType = 2;
 inline constexpr TypeSet kIntegerType = 4;
 inline constexpr TypeSet kFractionType = 8;  // The numbers that are not integers.
+inline constexpr TypeSet kNumberTypes = kIntegerType | kFractionType;
 inline constexpr TypeSet kStringType = 16;
 inline constexpr TypeSet kArrayType = 32;
 inline constexpr TypeSet kObjectType = 64;
@@ -51,6 +52,10 @@ class SchemaDocument {
   const SchemaList& GetConjuncts(const Schema& schema) const {
     return schemas_.at(&schema).conjuncts;
   }
+  // Returns nullptr unless `value` is a schema with a "$ref".
+  const Schema* FindReferenceTarget(const ExactJson& value) const;
+  // Returns `schemas` and all their conjuncts, each once.
+  SchemaList ListConjuncts(const SchemaList& schemas, StepBudget& budget) const;
   // Adds the conjuncts, and drops the schemas that say nothing else.
   SchemaList ExpandSchemas(const SchemaList& schemas, StepBudget& budget) const;
 

@@ -3,9 +3,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <array>
 #include <set>
+#include <span>
 
+#include "schema/outline_notes.h"
 #include "schema/schema_checker.h"
 
 namespace codedlm::schema {
@@ -16,38 +17,7 @@ constexpr size_t kMaxOutlineDepth = 32;
 // A longer outline is written once, and its further uses refer to it.
 constexpr size_t kMaxRepeatedOutlineSize = 500;
 constexpr std::string_view kAnyValueOutline = "<any JSON value>";
-
-struct LimitPhrase {
-  std::string_view keyword;
-  TypeSet types;
-  std::string_view prefix;
-  std::string_view suffix;
-};
-
-constexpr TypeSet kNumberTypes = kIntegerType | kFractionType;
-constexpr std::array<LimitPhrase, 13> kLimitPhrases = {{
-    {"minimum", kNumberTypes, "at least ", ""},
-    {"exclusiveMinimum", kNumberTypes, "above ", ""},
-    {"maximum", kNumberTypes, "at most ", ""},
-    {"exclusiveMaximum", kNumberTypes, "below ", ""},
-    {"multipleOf", kNumberTypes, "a multiple of ", ""},
-    {"format", kStringType, "", ""},
-    {"pattern", kStringType, "matching ", ""},
-    {"minLength", kStringType, "at least ", " characters"},
-    {"maxLength", kStringType, "at most ", " characters"},
-    {"minItems", kArrayType, "at least ", " items"},
-    {"maxItems", kArrayType, "at most ", " items"},
-    {"minProperties", kObjectType, "at least ", " members"},
-    {"maxProperties", kObjectType, "at most ", " members"},
-}};
-
-// Models know these formats better by their form than by their names.
-std::string_view DescribeFormat(std::string_view format) {
-  if (format == "date") return "YYYY-MM-DD";
-  if (format == "time") return "HH:MM:SSZ";
-  if (format == "date-time") return "YYYY-MM-DDTHH:MM:SSZ";
-  return format == "duration" ? "ISO 8601 duration" : format;
-}
+constexpr const char* kRootLabel = "the whole answer";
 
 // Returns the value of `keyword` in the first of `schemas` that has it, or nullptr.
 const Schema* FindFirstKeyword(const SchemaList& schemas, std::string_view keyword) {
@@ -55,23 +25,6 @@ const Schema* FindFirstKeyword(const SchemaList& schemas, std::string_view keywo
     if (const Schema* value = FindKeyword(*schema, keyword)) return value;
   }
   return nullptr;
-}
-
-// Adds the limits that `schemas` set for values of `types` to `notes`.
-void AddLimitNotes(const SchemaList& schemas, TypeSet types, std::vector<std::string>& notes) {
-  for (const LimitPhrase& phrase : kLimitPhrases) {
-    const Schema* value = FindFirstKeyword(schemas, phrase.keyword);
-    if (value == nullptr || value->is_boolean() || (phrase.types & types) == 0) continue;
-    std::string_view text =
-        IsNumber(*value) ? GetNumberText(*value) : value->get_ref<const std::string&>();
-    // Zod gives every integer the bounds of a double's exact range.
-    if (text.ends_with("9007199254740991")) continue;
-    if (phrase.keyword == "format") text = DescribeFormat(text);
-    notes.push_back(fmt::format("{}{}{}", phrase.prefix, text, phrase.suffix));
-  }
-  const Schema* is_set = FindFirstKeyword(schemas, "uniqueItems");
-  if (types == kArrayType && is_set != nullptr && *is_set == true)
-    notes.emplace_back("no duplicates");
 }
 
 std::string IndentLines(std::string_view text) {
@@ -86,6 +39,11 @@ std::string IndentLines(std::string_view text) {
 std::string AppendNotes(std::string outline, const std::vector<std::string>& notes) {
   if (!notes.empty()) outline += fmt::format(" ({})", fmt::join(notes, ", "));
   return outline;
+}
+
+// After the answer's closing brace, a model would copy the notes as trailing text.
+std::string PrependNotes(const std::string& outline, const std::vector<std::string>& notes) {
+  return notes.empty() ? outline : fmt::format("{}\n{}", fmt::join(notes, "\n"), outline);
 }
 
 // The outline of one value, and what it says about that value's type.
@@ -133,19 +91,9 @@ class OutlineWriter {
   std::string FormatValue(const SchemaList& schemas, const std::string& label) {
     std::string text = DescribeValue(schemas, label).FormatText();
     if (text.empty()) return text;
-    std::vector<std::string> notes;
-    AddDescription(schemas, notes);
-    text = AppendNotes(std::move(text), notes);
+    text = AppendNotes(std::move(text), ListKeywordNotes(document_, schemas, label, budget_));
     budget_.ChargeSteps(text.size());
     return text;
-  }
-
-  void AddDescription(const SchemaList& schemas, std::vector<std::string>& notes) {
-    const Schema* description = FindFirstKeyword(schemas, "description");
-    if (description == nullptr)
-      description = FindFirstKeyword(document_.ExpandSchemas(schemas, budget_), "description");
-    if (description != nullptr && description->is_string() && *description != Schema(""))
-      notes.push_back(description->get<std::string>());
   }
 
   // A mark beside each optional name makes a model omit values that it knows.
@@ -170,13 +118,26 @@ class OutlineWriter {
         if (budget_.IsExceeded()) break;
         SchemaList combined = schemas;
         combined.push_back(&alternative);
+        const size_t first_index = outline.alternatives.size();
         AddAlternatives(document_.ExpandSchemas(combined, budget_), decided_choices, label,
                         outline);
+        AnnotateAlternatives(ListKeywordNotes(document_, {&alternative}, label, budget_), label,
+                             std::span(outline.alternatives).subspan(first_index));
       }
     } else {
       AddTypes(schemas, label, outline);
     }
     --depth_;
+  }
+
+  void AnnotateAlternatives(const std::vector<std::string>& notes, const std::string& label,
+                            std::span<std::string> texts) {
+    for (std::string& text : texts) {
+      if (notes.empty() || !budget_.ChargeSteps(text.size())) return;
+      text = label == kRootLabel && text.starts_with('{') ? PrependNotes(text, notes)
+                                                          : AppendNotes(std::move(text), notes);
+      budget_.ChargeSteps(text.size());
+    }
   }
 
   static const Schema* FindOpenChoice(const SchemaList& schemas,
@@ -198,26 +159,55 @@ class OutlineWriter {
       types &= GetAllowedTypes(*schema);
     }
     if (types != kAllTypes) return types;
-    if (FindFirstKeyword(schemas, "properties") || FindFirstKeyword(schemas, "required"))
-      return kObjectType;
-    return FindFirstKeyword(schemas, "items") ? kArrayType : kAllTypes;
+    for (const std::string_view keyword :
+         {"properties", "required", "patternProperties", "additionalProperties", "propertyNames"}) {
+      if (FindFirstKeyword(schemas, keyword)) return kObjectType;
+    }
+    return FindFirstKeyword(schemas, "items") || FindFirstKeyword(schemas, "prefixItems")
+               ? kArrayType
+               : kAllTypes;
   }
 
   // Returns false if `schemas` have neither "const" nor "enum".
   bool AddListedValues(const SchemaList& schemas, TypeSet types, ValueOutline& outline) {
-    const auto add_value = [&](const Schema& value) {
-      const TypeSet type = document_.GetValueType(value);
-      std::string text = FormatExactJson(value);
-      if (budget_.ChargeSteps(3 * (kStepsPerLookup + text.size())) && (type & types) != 0)
-        outline.AddAlternative(std::move(text), type);
-    };
-    if (const Schema* constant = FindFirstKeyword(schemas, "const")) {
-      add_value(*constant);
-      return true;
+    std::optional<SchemaList> values;  // Those that every list has.
+    for (const Schema* schema : schemas) {
+      if (const Schema* constant = FindKeyword(*schema, "const"))
+        IntersectValues({constant}, values);
+      if (const Schema* list = FindKeyword(*schema, "enum")) {
+        SchemaList elements;
+        for (const Schema& element : *list) elements.push_back(&element);
+        IntersectValues(elements, values);
+      }
     }
-    const Schema* values = FindFirstKeyword(schemas, "enum");
-    if (values != nullptr) std::for_each(values->begin(), values->end(), add_value);
-    return values != nullptr;
+    if (!values) return false;
+    for (const Schema* value : *values) {
+      const TypeSet type = document_.GetValueType(*value);
+      if (!budget_.ChargeSteps(kStepsPerLookup * schemas.size())) break;
+      if ((type & types) == 0) continue;
+      std::vector<std::string> notes;
+      AddLimitNotes(schemas, type, notes);
+      std::string text = AppendNotes(FormatExactJson(*value), notes);
+      budget_.ChargeSteps(3 * (kStepsPerLookup + text.size()));
+      outline.AddAlternative(std::move(text), type);
+    }
+    return true;
+  }
+
+  void IntersectValues(const SchemaList& listed_values, std::optional<SchemaList>& values) {
+    if (!budget_.ChargeSteps(listed_values.size()) || !values) {
+      values = listed_values;
+      return;
+    }
+    const auto format_value = [&](const Schema* value) {
+      std::string text = FormatCanonicalValue(*value);
+      budget_.ChargeSteps(3 * (kStepsPerLookup + text.size()));
+      return text;
+    };
+    std::set<std::string> texts;
+    for (const Schema* value : listed_values) texts.insert(format_value(value));
+    std::erase_if(*values,
+                  [&](const Schema* value) { return !texts.contains(format_value(value)); });
   }
 
   void AddTypes(const SchemaList& schemas, const std::string& label, ValueOutline& outline) {
@@ -227,7 +217,13 @@ class OutlineWriter {
     outline.has_required_name &=
         types == 0 || (types == kObjectType && required != nullptr && !required->empty());
     if (is_listed) return;
-    if (types == kAllTypes) return outline.AddAlternative(std::string(kAnyValueOutline), types);
+    if (types == kAllTypes) {
+      std::vector<std::string> notes;
+      AddLimitNotes(schemas, types, notes);
+      std::string text = AppendNotes(std::string(kAnyValueOutline), notes);
+      budget_.ChargeSteps(text.size());
+      return outline.AddAlternative(std::move(text), types);
+    }
     const auto add_type = [&](TypeSet type, const auto& format_outline) {
       if ((types & type) == 0) return;
       std::vector<std::string> notes;
@@ -297,22 +293,28 @@ class OutlineWriter {
 
   // Adds the lines of the members whose names are data.
   void AddMapLines(const SchemaList& schemas, std::vector<std::string>& lines) {
-    const Schema* name_schema = FindFirstKeyword(schemas, "propertyNames");
-    const auto add_line = [&](const std::string& name, const SchemaList& value_schemas) {
-      const std::string value = FormatValue(value_schemas, "the value of " + name);
+    const auto add_line = [&](const std::string& name, const SchemaList& member_schemas) {
+      const std::string value = FormatValue(member_schemas, "the value of " + name);
       if (!value.empty()) lines.push_back(name + ": " + value);
     };
     const size_t declared_count = lines.size();
-    if (const Schema* patterns = FindFirstKeyword(schemas, "patternProperties")) {
-      for (const auto& member : patterns->items())
+    SchemaList name_schemas;
+    SchemaList value_schemas;
+    for (const Schema* schema : schemas) {
+      for (const auto& member : GetKeyword(*schema, "patternProperties").items())
         add_line(fmt::format("<name matching {}>", member.key()), {&member.value()});
+      if (const Schema* names = FindKeyword(*schema, "propertyNames"))
+        name_schemas.push_back(names);
+      if (const Schema* values = FindKeyword(*schema, "additionalProperties"))
+        value_schemas.push_back(values);
     }
-    const Schema* additional = FindFirstKeyword(schemas, "additionalProperties");
-    if (lines.empty() ||
-        (additional != nullptr && additional->is_object() && !additional->empty())) {
-      std::string name = name_schema != nullptr ? FormatValue({name_schema}, "a name") : "";
+    const auto has_keywords = [](const Schema* schema) {
+      return schema->is_object() && !schema->empty();
+    };
+    if (lines.empty() || std::ranges::any_of(value_schemas, has_keywords)) {
+      std::string name = name_schemas.empty() ? "" : FormatValue(name_schemas, "a name");
       if (name.empty() || name == kAnyValueOutline || name == "<string>") name = "<name>";
-      add_line(name, additional != nullptr ? SchemaList{additional} : SchemaList());
+      add_line(name, value_schemas);
     }
     if (lines.size() > declared_count) lines.emplace_back("...");
   }
@@ -357,9 +359,8 @@ Result<SchemaOutline> CreateSchemaOutline(const Schema& root, const MemberInfo& 
                            CreateSchemaDocument(root, compilation_budget));
   StepBudget budget;
   OutlineWriter writer(document, members, budget);
-  const ValueOutline value = writer.DescribeValue({&root}, "the whole answer");
-  std::vector<std::string> notes;
-  writer.AddDescription({&root}, notes);
+  const ValueOutline value = writer.DescribeValue({&root}, kRootLabel);
+  const std::vector<std::string> notes = ListKeywordNotes(document, {&root}, "", budget);
   if (budget.IsExceeded()) return StepBudget::MakeLimitError();
   if (value.types == 0)
     return MakeError(StatusCode::kInvalidArgument, "the schema accepts no value");
@@ -369,10 +370,9 @@ Result<SchemaOutline> CreateSchemaOutline(const Schema& root, const MemberInfo& 
     return SchemaOutline{.text = "{\n" + IndentLines(member) + "\n}" + writer.FormatOptionalNames(),
                          .is_wrapped = true};
   }
-  // After the closing brace, a model would copy the description as trailing text.
-  return SchemaOutline{.text = (notes.empty() ? "" : notes.front() + "\n") + value.FormatText() +
-                               writer.FormatOptionalNames(),
-                       .has_required_name = value.has_required_name};
+  return SchemaOutline{
+      .text = PrependNotes(value.FormatText(), notes) + writer.FormatOptionalNames(),
+      .has_required_name = value.has_required_name};
 }
 
 }  // namespace codedlm::schema

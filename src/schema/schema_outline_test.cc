@@ -45,6 +45,57 @@ Omit "rain" only if unknown.)");
   EXPECT_FALSE(outline.is_wrapped);
 }
 
+// Returns the outline of a property "dose" with `schema`.
+std::string DescribeProperty(std::string_view schema) {
+  const std::string text =
+      CreateOutline(fmt::format(R"({{"properties": {{"dose": {}}}, "required": ["dose"], "$defs": {{
+          "Rate": {{"type": "number", "description": "In kg"}},
+          "Alias": {{"$ref": "#/$defs/Rate", "description": "Per hectare"}}}}}})",
+                                schema))
+          ->text;
+  const std::string_view start = "{\n  \"dose\": ";
+  return text.substr(start.size(), text.size() - start.size() - 2);
+}
+
+TEST(SchemaOutlineTest, EveryDescriptionIsShown) {
+  for (const auto& [schema, expected] : std::vector<std::pair<std::string, std::string>>{
+           {R"({"anyOf": [{"type": "number", "description": "In kg"}, {"type": "null"}]})",
+            "<number> (In kg) | null"},
+           {R"({"oneOf": [{"const": 1, "title": "Low"}, {"const": 2, "description": "High"}]})",
+            "1 (Low) | 2 (High)"},
+           {R"({"anyOf": [{"anyOf": [{"$ref": "#/$defs/Alias"}]}, {"type": "null"}]})",
+            "<number> (Per hectare, In kg) | null"},
+           {R"({"$ref": "#/$defs/Rate", "description": "Of lime"})", "<number> (Of lime, In kg)"},
+           {R"({"type": "number", "allOf": [{"description": "In kg"}]})", "<number> (In kg)"},
+           {R"({"type": "number", "title": "Dose in kg"})", "<number> (Dose in kg)"},
+           {R"({"type": "number", "title": "Dose", "default": 1})", "<number>"}}) {
+    EXPECT_EQ(DescribeProperty(schema), expected);
+  }
+  EXPECT_EQ(CreateOutline(R"({"title": "Advice", "anyOf": [
+                {"required": ["a"], "description": "If dry"}, {"type": "null"}]})")
+                ->text,
+            "If dry\n{\n  \"a\": <any JSON value>\n} | null");
+}
+
+TEST(SchemaOutlineTest, EveryRuleAndUnknownKeywordIsShown) {
+  for (const auto& [schema, expected] : std::vector<std::pair<std::string, std::string>>{
+           {R"({"type": "number", "unit": "kg", "examples": [1.50]})",
+            "<number> (examples: [1.50], unit: kg)"},
+           {R"({"type": "number", "not": {"const": 0}})", R"(<number> (not: {"const":0}))"},
+           {R"({"type": "array", "contains": {"$ref": "#/$defs/Rate"}})",
+            R"([<any JSON value>, ...] (contains: {"description":"In kg","type":"number"}))"},
+           {R"({"type": "number", "maximum": 9, "allOf": [{"maximum": 5}]})",
+            "<number, at most 9, at most 5>"},
+           {R"({"type": "number", "minimum": 0, "exclusiveMinimum": true})", "<number, above 0>"},
+           {R"({"minimum": 3})", "<any JSON value> (at least 3)"},
+           {R"({"enum": [1, 2, 3], "allOf": [{"enum": [3.0, 2, 7]}]})", "2 | 3"},
+           {R"({"prefixItems": [{"type": "null"}]})", "[null]"}}) {
+    EXPECT_EQ(DescribeProperty(schema), expected);
+  }
+  EXPECT_THAT(DescribeProperty(R"({"not": {"properties": {"a": {"$ref": "#"}}}})"),
+              ::testing::HasSubstr(R"("$ref":"#")"));
+}
+
 TEST(SchemaOutlineTest, OnlyAValueThatCannotBeAnObjectIsWrapped) {
   EXPECT_EQ(CreateOutline(R"({"type": ["string", "null"]})")->text,
             "{\n  \"answer\": <string> | null\n}");
