@@ -2,6 +2,7 @@
 
 #include "api/record_routes.h"
 #include "batch/batch_runner.h"
+#include "schema/exact_json.h"
 
 namespace codedlm::api {
 namespace {
@@ -88,7 +89,8 @@ batch::RunnerServices MakeRunnerServices(ApiContext& context, const std::vector<
           }};
 }
 
-Json FormatBatch(const BatchValue& batch) {
+// The metadata stays a verbatim value, because its tree could take 30 times as much memory.
+Json FormatBatch(const BatchValue& batch, batch::ResultQuota& quota) {
   constexpr std::array kStatuses = {"in_progress", "completed", "cancelled",
                                     "failed"};  // By state.
   const proto::RecordHeader& header = batch.header();
@@ -105,7 +107,7 @@ Json FormatBatch(const BatchValue& batch) {
                  {"endpoint", batch.endpoint()},
                  {"input_file_id", batch.input_file_id()},
                  {"completion_window", "24h"},
-                 {"metadata", Json::parse(batch.metadata())},
+                 {"metadata", schema::MakeVerbatimValue(batch.metadata())},
                  {"status", kStatuses.at(batch.state())},
                  {"created_at", header.created_unix_seconds()},
                  {"in_progress_at", header.created_unix_seconds()},
@@ -126,17 +128,23 @@ Json FormatBatch(const BatchValue& batch) {
                    {"output_tokens", batch.output_token_count()},
                    {"output_tokens_details", {{"reasoning_tokens", batch.reasoning_token_count()}}},
                    {"total_tokens", batch.input_token_count() + batch.output_token_count()}}}};
-  if (!batch.error_code().empty()) {
+  const auto add_error = [&](std::string_view code, const std::string& message) {
     object["errors"]["object"] = "list";
-    object["errors"]["data"].push_back(
-        {{"code", batch.error_code()}, {"message", batch.error_message()}});
+    object["errors"]["data"].push_back({{"code", code}, {"message", message}});
+  };
+  if (!batch.error_code().empty()) add_error(batch.error_code(), batch.error_message());
+  if (batch.state() == BatchValue::ACTIVE) {
+    if (const Status room = quota.CheckRoomForResult(batch); !room.IsOk())
+      add_error("waiting_for_storage", room.GetMessage());
   }
   return object;
 }
 
 Status SendBatch(const ApiContext& context, const RouteCall& call, const std::string& id) {
   CODEDLM_ASSIGN_OR_RETURN(const auto batch, FindVisibleRecord<BatchValue>(context, call.user, id));
-  call.responder->SendResponse(MakeJsonResponse(FormatBatch(batch)));
+  batch::ResultQuota quota(context.log.GetState().GetBatchValues());
+  call.responder->SendResponse(
+      MakeJsonTextResponse(schema::FormatExactJson(FormatBatch(batch, quota))));
   return {};
 }
 
@@ -215,9 +223,9 @@ Status CreateBatch(ApiContext& context, const RouteCall& call) {
 
 Status ListBatches(const ApiContext& context, const RouteCall& call) {
   CODEDLM_ASSIGN_OR_RETURN(const auto batches, ListVisibleRecords<BatchValue>(context, call.user));
-  std::vector<Json> objects(batches.size());
-  std::ranges::transform(batches, objects.begin(), FormatBatch);
-  return SendObjectList(call, std::move(objects), /*default_limit=*/20);
+  batch::ResultQuota quota(context.log.GetState().GetBatchValues());
+  return SendObjectList(call, ListRecordIds(batches), /*default_limit=*/20,
+                        [&](size_t index) { return FormatBatch(batches[index], quota); });
 }
 
 Status CancelBatch(ApiContext& context, const RouteCall& call) {

@@ -19,6 +19,10 @@ struct Upload {
   batch::InputFile input;
 };
 
+std::string_view GetPurpose(const proto::FileValue& file) {
+  return file.is_output() ? "batch_output" : "batch";
+}
+
 Json FormatFile(const proto::FileValue& file) {
   const proto::RecordHeader& header = file.header();
   return {{"id", header.id()},
@@ -27,7 +31,7 @@ Json FormatFile(const proto::FileValue& file) {
           {"created_at", header.created_unix_seconds()},
           {"expires_at", header.created_unix_seconds() + header.retention_seconds()},
           {"filename", file.filename()},
-          {"purpose", file.is_output() ? "batch_output" : "batch"},
+          {"purpose", GetPurpose(file)},
           {"status", "processed"},
           {"user", header.user()}};
 }
@@ -36,6 +40,11 @@ Result<Upload> ParseUpload(const net::HttpRequest& request) {
   CODEDLM_ASSIGN_OR_RETURN(
       batch::Form form,
       batch::ParseForm(net::GetHeader(request.headers, "content-type"), request.body));
+  constexpr std::array<std::string_view, 4> kFieldNames = {
+      "file", "purpose", "expires_after[seconds]", "expires_after[anchor]"};
+  for (const auto& [name, field] : form) {
+    if (std::ranges::count(kFieldNames, name) == 0) return MakeUnknownParameterError(name);
+  }
   if (const std::string_view purpose = form["purpose"].content; purpose != "batch")
     return MakeParameterError("purpose", "\"batch\"", purpose);
   if (!form.contains("file")) return MakeParameterError("file", "is required");
@@ -124,11 +133,11 @@ ComputeTask MakeContentTask(ApiContext& context, const RouteCall& call) {
 }
 
 Status ListFiles(const ApiContext& context, const RouteCall& call) {
-  CODEDLM_ASSIGN_OR_RETURN(const auto files,
-                           ListVisibleRecords<proto::FileValue>(context, call.user));
-  std::vector<Json> objects(files.size());
-  std::ranges::transform(files, objects.begin(), FormatFile);
-  return SendObjectList(call, std::move(objects), /*default_limit=*/10000);
+  CODEDLM_ASSIGN_OR_RETURN(auto files, ListVisibleRecords<proto::FileValue>(context, call.user));
+  if (const std::string purpose = FindQueryValue(call.request.query, "purpose"); !purpose.empty())
+    std::erase_if(files, [&](const proto::FileValue& file) { return GetPurpose(file) != purpose; });
+  return SendObjectList(call, ListRecordIds(files), /*default_limit=*/10000,
+                        [&](size_t index) { return FormatFile(files[index]); });
 }
 
 Status DeleteFile(ApiContext& context, const RouteCall& call) {

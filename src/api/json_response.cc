@@ -35,12 +35,13 @@ ApiError ConvertToApiError(const Status& error) {
 }
 
 Json FormatError(const ApiError& error) {
-  return {{"type", "error"},
-          {"error",
-           {{"message", error.message},
-            {"type", GetErrorType(error.http_status)},
-            {"param", FormatOptional(error.parameter)},
-            {"code", error.code}}}};
+  Json members = {{"message", error.message},
+                  {"type", GetErrorType(error.http_status)},
+                  {"param", FormatOptional(error.parameter)},
+                  {"code", error.code}};
+  // With this, the Anthropic SDK's tool runner sends whole conversations instead of a thread.
+  if (error.parameter == "thread") members["details"]["error_code"] = "thread_unsupported_request";
+  return {{"type", "error"}, {"error", std::move(members)}};
 }
 
 Json FormatErrorEvent(const ApiError& error) {
@@ -50,7 +51,12 @@ Json FormatErrorEvent(const ApiError& error) {
 }
 
 net::HttpResponse MakeJsonResponse(const Json& body, unsigned status) {
-  return {status, {{"content-type", "application/json"}}, FormatJson(body) + '\n'};
+  return MakeJsonTextResponse(FormatJson(body), status);
+}
+
+net::HttpResponse MakeJsonTextResponse(std::string body, unsigned status) {
+  body += '\n';
+  return {status, {{"content-type", "application/json"}}, std::move(body)};
 }
 
 net::HttpResponse MakeErrorResponse(const ApiError& error) {

@@ -26,6 +26,7 @@ Json FormatError(const ApiError& error);
 Json FormatErrorEvent(const ApiError& error);
 
 net::HttpResponse MakeJsonResponse(const Json& body, unsigned status = 200);
+net::HttpResponse MakeJsonTextResponse(std::string body, unsigned status = 200);
 net::HttpResponse MakeErrorResponse(const ApiError& error);
 net::HttpResponse MakeErrorResponse(const Status& error);
 // A request that is too long for the model or the station is not worth retrying, unlike a 429.

@@ -2,10 +2,12 @@
 
 #include <boost/algorithm/string.hpp>
 #include <charconv>
+#include <numeric>
 
 #include "api/api_key.h"
 #include "batch/batch_runner.h"
 #include "net/http/path_pattern.h"
+#include "schema/exact_json.h"
 
 namespace codedlm::api {
 namespace {
@@ -76,6 +78,8 @@ Result<proto::RecordHeader> MakeRecordHeader(const ApiContext& context, const Ro
   }
   if (const std::string error = context.log.GetStationStatus().space_error; !error.empty())
     return Status(StatusCode::kResourceExhausted, error);
+  CODEDLM_RETURN_IF_ERROR(batch::CheckHistoryBytes(context.log.GetState().GetBatchValues(),
+                                                   call.user, context.loop.GetTime()));
   std::string nonce(net::GetHeader(call.request.headers, "idempotency-key"));
   if (nonce.empty()) nonce = GenerateUserKey();
   Hasher hasher;
@@ -89,17 +93,16 @@ Result<proto::RecordHeader> MakeRecordHeader(const ApiContext& context, const Ro
   return header;
 }
 
-Status SendObjectList(const RouteCall& call, std::vector<Json> objects, size_t default_limit) {
+Status SendObjectList(const RouteCall& call, const std::vector<std::string>& ids,
+                      size_t default_limit, const std::function<Json(size_t)>& format_object) {
   const std::string& query = call.request.query;
-  if (FindQueryValue(query, "order") == "asc") std::ranges::reverse(objects);
-  if (const std::string purpose = FindQueryValue(query, "purpose"); !purpose.empty())
-    std::erase_if(objects,
-                  [&](const Json& object) { return GetMember(object, "purpose") != purpose; });
+  std::vector<size_t> indexes(ids.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  if (FindQueryValue(query, "order") == "asc") std::ranges::reverse(indexes);
   if (const std::string id = FindQueryValue(query, "after"); !id.empty()) {
-    const auto last = std::ranges::find(
-        objects, id, [](const Json& object) { return object["id"].get<std::string>(); });
-    if (last == objects.end()) return MakeParameterError("after", "an id of this list", id);
-    objects.erase(objects.begin(), last + 1);
+    const auto last = std::ranges::find(indexes, id, [&](size_t index) { return ids[index]; });
+    if (last == indexes.end()) return MakeParameterError("after", "an id of this list", id);
+    indexes.erase(indexes.begin(), last + 1);
   }
   size_t limit = default_limit;
   if (const std::string text = FindQueryValue(query, "limit"); !text.empty()) {
@@ -107,12 +110,12 @@ Status SendObjectList(const RouteCall& call, std::vector<Json> objects, size_t d
     if (error != std::errc() || end != text.data() + text.size() || limit == 0)
       return MakeParameterError("limit", "a positive integer", text);
   }
-  Json list = {{"object", "list"}, {"has_more", objects.size() > limit}};
-  objects.resize(std::min(objects.size(), limit));
-  list["first_id"] = objects.empty() ? Json() : objects.front()["id"];
-  list["last_id"] = objects.empty() ? Json() : objects.back()["id"];
-  list["data"] = std::move(objects);
-  call.responder->SendResponse(MakeJsonResponse(list));
+  Json list = {{"object", "list"}, {"has_more", indexes.size() > limit}, {"data", Json::array()}};
+  indexes.resize(std::min(indexes.size(), limit));
+  list["first_id"] = indexes.empty() ? Json() : Json(ids[indexes.front()]);
+  list["last_id"] = indexes.empty() ? Json() : Json(ids[indexes.back()]);
+  for (const size_t index : indexes) list["data"].push_back(format_object(index));
+  call.responder->SendResponse(MakeJsonTextResponse(schema::FormatExactJson(list)));
   return {};
 }
 

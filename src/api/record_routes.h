@@ -25,7 +25,8 @@ void CommitRecordChange(ApiContext& context, const RouteCall& call, coordinator:
                         std::function<Status()> on_committed);
 
 // A call that repeats an Idempotency-Key and `content_digest` gets the same id. `expires_after` is
-// null, or the value of the parameter `expiry_name`. Fails if the store's disk is nearly full.
+// null, or the value of the parameter `expiry_name`. Fails if the store's disk is nearly full,
+// or as CheckHistoryBytes.
 Result<proto::RecordHeader> MakeRecordHeader(const ApiContext& context, const RouteCall& call,
                                              std::string_view id_prefix,
                                              const Digest& content_digest,
@@ -35,8 +36,18 @@ Result<proto::RecordHeader> MakeRecordHeader(const ApiContext& context, const Ro
 // Returns an empty string if `query` lacks the parameter `name`.
 std::string FindQueryValue(std::string_view query, const std::string& name);
 
-// Sends the page of `objects`, which are newest first, that the call's query selects.
-Status SendObjectList(const RouteCall& call, std::vector<Json> objects, size_t default_limit);
+// Sends the page of `ids`, which are newest first, that the call's query selects. `format_object`
+// gets the index of each id on that page, and may return verbatim values (exact_json.h).
+Status SendObjectList(const RouteCall& call, const std::vector<std::string>& ids,
+                      size_t default_limit, const std::function<Json(size_t)>& format_object);
+
+template <typename Record>
+std::vector<std::string> ListRecordIds(const std::vector<Record>& records) {
+  std::vector<std::string> ids(records.size());
+  std::ranges::transform(records, ids.begin(),
+                         [](const Record& record) { return record.header().id(); });
+  return ids;
+}
 
 // Returns the records that the caller may see, newest first. A file must be complete.
 template <typename Record>
@@ -56,12 +67,20 @@ Result<std::vector<Record>> ListVisibleRecords(const ApiContext& context, const 
 template <typename Record>
 Result<Record> FindVisibleRecord(const ApiContext& context, const std::string& user,
                                  const std::string& id) {
-  CODEDLM_ASSIGN_OR_RETURN(const auto records, ListVisibleRecords<Record>(context, user));
-  for (const Record& record : records) {
-    if (record.header().id() == id) return record;
+  constexpr bool kIsFile = std::is_same_v<Record, proto::FileValue>;
+  const batch::ValueTree& values = context.log.GetState().GetBatchValues();
+  for (const std::string& directory :
+       batch::ListUserDirectories(values, user == kAdministratorUser ? "" : user)) {
+    const std::string key = directory + batch::kRecordDirectory<Record> + id;
+    if (values.FindEntry(key) == nullptr) continue;
+    CODEDLM_ASSIGN_OR_RETURN(Record record, batch::ReadRecord<Record>(values, key));
+    if constexpr (kIsFile) {
+      if (!record.is_complete()) continue;
+    }
+    return record;
   }
   return MakeError(StatusCode::kNotFound, "there is no {} {}; it may have expired",
-                   std::is_same_v<Record, proto::FileValue> ? "file" : "batch", AbbreviateJson(id));
+                   kIsFile ? "file" : "batch", AbbreviateJson(id));
 }
 
 }  // namespace codedlm::api

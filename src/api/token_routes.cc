@@ -8,18 +8,19 @@
 namespace codedlm::api {
 namespace {
 
-using TokenFunction = std::function<Result<Json>(std::string_view body, const text::TextCodec&,
-                                                 const request::RequestParserOptions&)>;
+using TokenFunction = std::function<Result<std::string>(
+    std::string_view body, const text::TextCodec&, const request::RequestParserOptions&)>;
 
 // Also counts a prompt that exceeds the context, so that its client can shorten it.
-Result<Json> CountTokens(request::ApiDialect dialect, std::string_view body,
-                         const text::TextCodec& codec, request::RequestParserOptions options) {
+Result<std::string> CountTokens(request::ApiDialect dialect, std::string_view body,
+                                const text::TextCodec& codec,
+                                request::RequestParserOptions options) {
   options.context_length = std::numeric_limits<uint32_t>::max();
   CODEDLM_ASSIGN_OR_RETURN(const request::CompletionRequest request,
                            request::ParseDialectRequest(dialect, body, codec, options));
   Json count = {{"input_tokens", request.prompt_tokens.size()}};
   if (dialect == request::ApiDialect::kResponses) count["object"] = "response.input_tokens";
-  return count;
+  return FormatJson(count);
 }
 
 ComputeTask MakeTokenTask(const ApiContext& context, const std::shared_ptr<RouteCall>& call,
@@ -35,11 +36,11 @@ ComputeTask MakeTokenTask(const ApiContext& context, const std::shared_ptr<Route
               [=, system_prompt = context.options.config.system_prompt,
                defaults = context.options.config.request_defaults,
                prefixes = context.options.config.shared_prefixes](size_t) {
-                const Result<Json> body = function(call->request.body, model->codec,
-                                                   {.system_prompt = system_prompt,
-                                                    .request_defaults = defaults,
-                                                    .shared_prefixes = prefixes});
-                *response = body.IsOk() ? MakeJsonResponse(*body)
+                Result<std::string> body = function(call->request.body, model->codec,
+                                                    {.system_prompt = system_prompt,
+                                                     .request_defaults = defaults,
+                                                     .shared_prefixes = prefixes});
+                *response = body.IsOk() ? MakeJsonTextResponse(*std::move(body))
                                         : MakeValidationResponse(body.GetStatus());
               },
           .on_done =

@@ -47,10 +47,6 @@ std::string_view TakeLine(std::string_view& text) {
 }
 
 Status CheckLineSyntax(std::string_view text) {
-  if (text.size() > kMaxLineBytes) {
-    return MakeError(StatusCode::kInvalidArgument, "it has {} bytes, but the limit is {}",
-                     text.size(), kMaxLineBytes);
-  }
   if (text.find('\0') != std::string_view::npos || !IsValidUtf8(text)) {
     return {StatusCode::kInvalidArgument,
             "it is not UTF-8 text; save the file as UTF-8, and do not compress it"};
@@ -62,6 +58,9 @@ Status CheckLineSyntax(std::string_view text) {
 }
 
 Status CheckLineMembers(const request::SourceValue& line) {
+  static const Json kRules = {
+      {"custom_id", "any"}, {"method", "any"}, {"url", "any"}, {"body", "any"}};
+  CODEDLM_RETURN_IF_ERROR(line.CheckMembers(kRules));
   const request::SourceValue id = line.GetChild("custom_id");
   if ((!id.GetJson().is_string() && !schema::IsNumber(id.GetJson())) ||
       id.FormatSource().size() > kMaxCustomIdBytes) {
@@ -133,8 +132,13 @@ Result<Form> ParseForm(std::string_view content_type, std::string_view body) {
     const std::string_view header = part.substr(0, header_size);
     const std::string_view disposition(boost::ifind_first(header, "\r\ncontent-disposition:").end(),
                                        header.end());
-    form[FindHeaderParameter(disposition, "name")] = {FindHeaderParameter(disposition, "filename"),
-                                                      part.substr(header_size + 4)};
+    const std::string name = FindHeaderParameter(disposition, "name");
+    const FormField field{FindHeaderParameter(disposition, "filename"),
+                          part.substr(header_size + 4)};
+    if (!form.emplace(name, field).second) {
+      return MakeError(StatusCode::kInvalidArgument, "the multipart form repeats the field {}",
+                       AbbreviateJson(name));
+    }
     body.remove_prefix(std::min(body.size(), part.size() + delimiter.size()));
   }
   return MakeError(StatusCode::kInvalidArgument,
@@ -147,8 +151,15 @@ Result<std::vector<InputLine>> ParseInputLines(std::string_view text, uint32_t& 
   while (!text.empty()) {
     // A concatenation of files has a byte order mark at the start of each.
     std::string_view content = SkipByteOrderMark(TakeLine(text));
-    content = content.substr(0, content.find_last_not_of(" \t\r\n") + 1);
+    content = content.substr(0, content.find_last_not_of("\r\n") + 1);
     ++line_count;
+    // White space counts, because the store gets the line as it is.
+    if (content.size() > kMaxLineBytes) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "line {}: it has {} bytes, but the limit is {}", line_count, content.size(),
+                       kMaxLineBytes);
+    }
+    content = content.substr(0, content.find_last_not_of(" \t") + 1);
     if (content.empty()) continue;
     Result<InputLine> line = ParseInputLine(content, line_count);
     if (!line.IsOk()) {

@@ -44,6 +44,9 @@ TEST(BatchInputTest, ErrorNamesItsLineAlsoInALaterChunk) {
       {MakeInputLine(0, R"({"stream":true})"), "'body.stream' must be false"},
       {MakeInputLine(0, R"("{}")"), "'body' must be an object"},
       {MakeInputLine(0, std::string(kMaxLineBytes, ' ') + "{}"), "the limit is 524288"},
+      {MakeInputLine(0) + std::string(kMaxLineBytes, ' '), "the limit is 524288"},
+      {std::string(kMaxLineBytes + 1, '\t'), "the limit is 524288"},
+      {R"({"custom_id":0,"body":{},"temperature":0})", "'temperature' is not implemented"},
       {R"({"body":{}})", "'custom_id' must be"},
       {R"({"custom_id":0,"method":"GET","body":{}})", "'method' must be POST"},
       {R"({"custom_id":0,"url":"/v1/keys","body":{}})", "'url' must be one of"},
@@ -68,6 +71,9 @@ TEST(BatchInputTest, FormKeepsTheBytesOfItsFile) {
   for (size_t size = 0; size < body.size() - 2; ++size)
     EXPECT_FALSE(ParseForm("multipart/form-data; boundary=b", body.substr(0, size)).IsOk()) << size;
   EXPECT_FALSE(ParseForm("application/json", body).IsOk());
+  const std::string two_forms = body.substr(0, body.size() - 7) + body;
+  EXPECT_THAT(ParseForm("multipart/form-data; boundary=b", two_forms).GetStatus().GetMessage(),
+              HasSubstr(R"(repeats the field "purpose")"));
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ Mutation MakeMutation(const std::string& subject,
     std::ranges::move(step.deleted_prefixes, std::back_inserter(transaction.deleted_prefixes));
     return std::nullopt;
   };
-  return {.subject = subject, .plan = plan_step};
+  return {.subject = subject, .plan = plan_step, .is_bulk = true};
 }
 
 template <typename Record>
@@ -144,19 +144,45 @@ void AddResultTotals(const LineResult& result, BatchValue& batch) {
                                   sum_counts({"/output_tokens_details/reasoning_tokens"}));
 }
 
+// The runner computes the deleted results again, so one output file never has two models' answers.
+void PlanRestart(BatchValue batch, const std::string& model_digest, store::Transaction& step) {
+  for (const bool is_error : {false, true}) {
+    step.deleted_prefixes.push_back(
+        UserKeys(batch.header().user()).MakeDataDirectory(MakeResultFileId(batch, is_error)));
+  }
+  batch.set_model_digest(model_digest);
+  batch.clear_outputs();
+  batch.clear_errors();
+  batch.clear_input_token_count();
+  batch.clear_cached_token_count();
+  batch.clear_output_token_count();
+  batch.clear_reasoning_token_count();
+  step.puts.push_back(EncodeRecord(batch));
+}
+
 Status PlanResults(const ValueTree& values, BatchValue batch,
                    const std::vector<LineResult>& results, int64_t unix_seconds, Puts& puts) {
-  if (batch.state() != BatchValue::ACTIVE) return {};
   const std::string user = batch.header().user();
+  ResultQuota quota(values);
   uint64_t bytes = 0;
   for (const LineResult& result : results) {
     if (bytes >= kMaxCommitBytes || puts.size() == kMaxCommitPutCount) break;
-    if (HasResult(values, batch, result.line_number)) continue;
+    if (HasResult(values, batch, result.line_number) ||
+        (!result.model_digest.empty() && result.model_digest != batch.model_digest())) {
+      continue;
+    }
     bytes += result.text.size() + ValueTree::kKeyOverheadBytes;
-    if (const Status quota = CheckQuota(values, user, bytes, kMaxStoredBytes); !quota.IsOk()) {
+    if (bytes > quota.GetRemainingBytes(batch)) {
       batch.set_state(BatchValue::FAILED);
       batch.set_error_code("storage_quota_exceeded");
-      batch.set_error_message(quota.GetMessage());
+      batch.set_error_message(fmt::format(
+          "the batch's input and results exceed {} bytes; submit the remaining lines as another "
+          "batch",
+          kMaxStoredBytes / 2));
+      break;
+    }
+    if (Status room = quota.CheckRoom(batch, bytes); !room.IsOk()) {
+      if (puts.empty()) return room;
       break;
     }
     puts.push_back(coordinator::EncodeBytes(
@@ -208,10 +234,20 @@ Mutation MakeBatchCreation(const BatchValue& batch) {
 Mutation MakeResultCommit(const BatchValue& batch, std::vector<LineResult> results,
                           int64_t unix_seconds) {
   const std::string key = MakeRecordKey(batch);
+  std::string model_digest;
+  for (const LineResult& result : results) {
+    if (!result.model_digest.empty()) model_digest = result.model_digest;
+  }
   const auto shared_results = std::make_shared<const std::vector<LineResult>>(std::move(results));
   return MakeMutation(key, [=](const StationState& state, store::Transaction& step) -> Status {
     const ValueTree& values = state.GetBatchValues();
     CODEDLM_ASSIGN_OR_RETURN(BatchValue current, ReadRecord<BatchValue>(values, key));
+    if (current.state() != BatchValue::ACTIVE) return {};
+    if (current.model_digest().empty()) current.set_model_digest(model_digest);
+    if (!model_digest.empty() && model_digest != current.model_digest()) {
+      PlanRestart(std::move(current), model_digest, step);
+      return {};
+    }
     return PlanResults(values, std::move(current), *shared_results, unix_seconds, step.puts);
   });
 }

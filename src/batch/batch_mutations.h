@@ -26,12 +26,14 @@ coordinator::Mutation MakeBatchCreation(const proto::BatchValue& batch);
 struct LineResult {
   uint32_t line_number = 0;
   bool is_error = false;
-  std::string text;  // A line of the output file or of the error file.
-  Json usage;        // Of the response's body.
+  std::string text;          // A line of the output file or of the error file.
+  Json usage;                // Of the response's body.
+  std::string model_digest;  // Empty if the line has not become a request.
 };
 
 // Stores those `results` whose lines have none, unless the batch has ended. The batch ends with its
-// last result, or fails at the quota.
+// last result, or fails at its own limit. Fails with kResourceExhausted while other files leave no
+// room. Only answers of the last one's model are kept, also among the stored results.
 coordinator::Mutation MakeResultCommit(const proto::BatchValue& batch,
                                        std::vector<LineResult> results, int64_t unix_seconds);
 // `error_code` is empty if a user cancels the batch.

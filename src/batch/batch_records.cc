@@ -1,5 +1,7 @@
 #include "batch/batch_records.h"
 
+#include <algorithm>
+
 namespace codedlm::batch {
 
 UserKeys::UserKeys(const std::string& user) {
@@ -13,6 +15,11 @@ std::string UserKeys::MakeDataDirectory(const std::string& file_id) const {
 
 std::string UserKeys::MakeDataKey(const std::string& file_id, size_t index) const {
   return fmt::format("{}{:08}", MakeDataDirectory(file_id), index);
+}
+
+std::vector<std::string> ListUserDirectories(const ValueTree& values, const std::string& user) {
+  return user.empty() ? values.ListSubdirectories(kUsersDirectory)
+                      : std::vector{UserKeys(user).GetDirectory()};
 }
 
 std::string MakeRecordKey(const proto::FileValue& file) {
@@ -50,6 +57,58 @@ Status CheckQuota(const ValueTree& values, const std::string& user, uint64_t add
                    "this user's files would take {} bytes, and those of all users {}; the limit "
                    "for the sum of both is {}. Delete files, which GET /v1/files lists",
                    user_bytes, total_bytes, limit_bytes);
+}
+
+Status CheckHistoryBytes(const ValueTree& values, const std::string& user, TimePoint time) {
+  const uint64_t user_bytes = values.GetHistoryBytes(UserKeys(user).GetDirectory(), time);
+  const uint64_t total_bytes = values.GetHistoryBytes(kUsersDirectory, time);
+  if (user_bytes + total_bytes <= kMaxHistoryBytes) return {};
+  return MakeError(StatusCode::kResourceExhausted,
+                   "this user has deleted or replaced {} bytes of files in the last 2 minutes, and "
+                   "all users {}; the limit for the sum of both is {}. Retry later",
+                   user_bytes, total_bytes, kMaxHistoryBytes);
+}
+
+uint64_t ResultQuota::GetRemainingBytes(const proto::BatchValue& batch) const {
+  constexpr uint64_t kRecordBytes = 16 << 10;  // Of the batch and of its three files.
+  const UserKeys keys(batch.header().user());
+  uint64_t bytes = kRecordBytes;
+  for (const std::string& id :
+       {batch.input_file_id(), MakeResultFileId(batch, false), MakeResultFileId(batch, true)}) {
+    bytes += values_.GetTotals(keys.MakeDataDirectory(id)).charged_bytes;
+  }
+  return kMaxStoredBytes / 2 - std::min(bytes, kMaxStoredBytes / 2);
+}
+
+Status ResultQuota::CheckRoom(const proto::BatchValue& batch, uint64_t added_bytes) {
+  const std::string& user = batch.header().user();
+  Status status = CheckQuota(values_, user, added_bytes, kMaxStoredBytes);
+  const auto fits_below = [&](const std::string& directory, uint64_t limit_bytes) {
+    return values_.GetTotals(directory).charged_bytes + added_bytes <= limit_bytes;
+  };
+  if (status.IsOk() || !fits_below(kUsersDirectory, kMaxStoredBytes) ||
+      !fits_below(UserKeys(user).GetDirectory(), kMaxStoredBytes / 2)) {
+    return status;
+  }
+  // The oldest batch may use all free bytes, so that two large batches do not block each other.
+  CODEDLM_ASSIGN_OR_RETURN(const std::string oldest_id, FindOldestActiveId());
+  return oldest_id == batch.header().id() ? Status() : status;
+}
+
+Status ResultQuota::CheckRoomForResult(const proto::BatchValue& batch) {
+  // The escape of a line separator has up to three times its size.
+  constexpr uint64_t kMaxResultBytes = 3 * kMaxResponseBytes + 4096;
+  return CheckRoom(batch, std::min(kMaxResultBytes, GetRemainingBytes(batch)));
+}
+
+Result<std::string> ResultQuota::FindOldestActiveId() {
+  if (oldest_active_id_) return *oldest_active_id_;
+  CODEDLM_ASSIGN_OR_RETURN(auto batches, ListRecords<proto::BatchValue>(values_, ""));
+  std::erase_if(batches,
+                [](const auto& batch) { return batch.state() != proto::BatchValue::ACTIVE; });
+  const auto oldest = std::ranges::min_element(
+      batches, {}, [](const auto& batch) { return batch.header().creation_revision(); });
+  return oldest_active_id_.emplace(oldest == batches.end() ? "" : oldest->header().id());
 }
 
 }  // namespace codedlm::batch

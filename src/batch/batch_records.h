@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,9 @@ inline constexpr std::chrono::seconds kClockInterval{60};
 inline constexpr uint64_t kMaxUploadedBytes = uint64_t{24} << 20;
 inline constexpr uint64_t kMaxStoredBytes = uint64_t{32} << 20;
 inline constexpr uint64_t kMaxUserRecordCount = 1000;  // Of files, and of batches.
+// The same rule applies to the deleted and overwritten bytes that the store still keeps.
+inline constexpr uint64_t kMaxHistoryBytes = uint64_t{64} << 20;
+inline constexpr size_t kMaxResponseBytes = 256 << 10;
 
 // The keys of one user.
 class UserKeys {
@@ -44,6 +48,13 @@ class UserKeys {
   std::string directory_;
 };
 
+// Below a user's directory.
+template <typename Record>
+inline constexpr const char* kRecordDirectory =
+    std::is_same_v<Record, proto::FileValue> ? "file/" : "batch/";
+
+// Returns the directory of `user`, or those of all users if it is empty.
+std::vector<std::string> ListUserDirectories(const ValueTree& values, const std::string& user);
 std::string MakeRecordKey(const proto::FileValue& file);
 std::string MakeRecordKey(const proto::BatchValue& batch);
 std::string MakeResultFileId(const proto::BatchValue& batch, bool is_error);
@@ -65,11 +76,9 @@ Result<Record> ReadRecord(const ValueTree& values, const std::string& key) {
 // Returns the files or the batches of `user`, or those of all users if it is empty.
 template <typename Record>
 Result<std::vector<Record>> ListRecords(const ValueTree& values, const std::string& user) {
-  const char* name = std::is_same_v<Record, proto::FileValue> ? "file/" : "batch/";
   std::vector<Record> records;
-  for (const std::string& directory : user.empty() ? values.ListSubdirectories(kUsersDirectory)
-                                                   : std::vector{UserKeys(user).GetDirectory()}) {
-    for (const ValueTree::Entry& entry : values.ListEntries(directory + name)) {
+  for (const std::string& directory : ListUserDirectories(values, user)) {
+    for (const ValueTree::Entry& entry : values.ListEntries(directory + kRecordDirectory<Record>)) {
       CODEDLM_ASSIGN_OR_RETURN(records.emplace_back(), ReadRecord<Record>(values, entry.key));
     }
   }
@@ -81,5 +90,27 @@ Result<int64_t> ReadClockSeconds(const ValueTree& values);
 // Returns kResourceExhausted unless `user` may store `added_bytes` more below `limit_bytes`.
 Status CheckQuota(const ValueTree& values, const std::string& user, uint64_t added_bytes,
                   uint64_t limit_bytes);
+// Returns kResourceExhausted while `user` may start nothing that writes more records.
+Status CheckHistoryBytes(const ValueTree& values, const std::string& user, TimePoint time);
+
+// Decides whether results can be stored. A batch fails only at its own limit, and waits at the
+// limits that it shares with other files. Use it only while `values` is unchanged.
+class ResultQuota {
+ public:
+  explicit ResultQuota(const ValueTree& values) : values_(values) {}
+
+  // Returns the bytes that the input and the results of `batch` leave of its own limit.
+  uint64_t GetRemainingBytes(const proto::BatchValue& batch) const;
+  // Returns kResourceExhausted while other files leave `batch` less than `added_bytes`.
+  Status CheckRoom(const proto::BatchValue& batch, uint64_t added_bytes);
+  // As CheckRoom, for the largest result that `batch` may store.
+  Status CheckRoomForResult(const proto::BatchValue& batch);
+
+ private:
+  Result<std::string> FindOldestActiveId();
+
+  const ValueTree& values_;
+  std::optional<std::string> oldest_active_id_;
+};
 
 }  // namespace codedlm::batch

@@ -19,9 +19,17 @@ bool NeedsNewRequest(const LineResponse& response) {
          code == "audit_failed";
 }
 
-// A 403 follows a revocation, which also cancels the batch.
+// A 403 follows a revocation, which also cancels the batch. A 404 means that the store has lost
+// the line's request.
 bool IsTransient(const LineResponse& response) {
-  return response.status == 403 || response.status == 429 || response.status == 503;
+  return response.status == 403 || response.status == 404 || response.status == 429 ||
+         response.status == 503;
+}
+
+// In JSON, a line end can only be white space between values, as in the arguments of a call.
+std::string JoinJsonLines(std::string text) {
+  std::erase_if(text, [](char byte) { return byte == '\n' || byte == '\r'; });
+  return text;
 }
 
 LineResult FormatResult(const std::string& batch_id, const InputLine& line,
@@ -40,8 +48,7 @@ LineResult FormatResult(const std::string& batch_id, const InputLine& line,
       result.usage = GetMember(*body, "usage");
     outcome =
         fmt::format(R"("response":{{"status_code":{},"request_id":"{}","body":{}}},"error":null)",
-                    response.status, response.request_id,
-                    response.body.substr(0, response.body.find_last_not_of('\n') + 1));
+                    response.status, response.request_id, JoinJsonLines(response.body));
   }
   result.text =
       EscapeLineSeparators(fmt::format(R"({{"id":"{0}_{1}","custom_id":{2},"line":{1},{3}}})"
@@ -75,6 +82,10 @@ Status BatchRunner::UpdateRuns(const coordinator::StationStatus& station) {
   const bool is_held = station.is_coordinator_drained || station.maintenance.is_drained ||
                        station.maintenance.is_switching_model;
   may_start_lines_ = station.pause_reason.empty();
+  model_digest_ = station.maintenance.model_digest != coordinator::kNoModel
+                      ? station.maintenance.model_digest
+                      : station.coordinators[station.coordinator_id].model_digest;
+  ResultQuota quota(GetValues());
   std::set<std::string> active_ids;
   for (const proto::BatchValue& batch : batches) {
     if (batch.state() != proto::BatchValue::ACTIVE) continue;
@@ -84,14 +95,19 @@ Status BatchRunner::UpdateRuns(const coordinator::StationStatus& station) {
       continue;
     }
     active_ids.insert(batch.header().id());
-    if (!is_held) runs_[batch.header().id()].batch = batch;
+    // A batch that waits for room leaves its open lines to the others.
+    if (!is_held && quota.CheckRoomForResult(batch).IsOk()) {
+      runs_[batch.header().id()].batch = batch;
+    } else {
+      runs_.erase(batch.header().id());
+    }
   }
   std::erase_if(runs_, [&](const auto& entry) {
     const Run& run = entry.second;
     // If the batch is still active, the store has lost results, which a new run finds.
     const bool has_no_line =
         run.open_lines.empty() && run.waiting_lines.empty() && FindNextChunk(run) == nullptr;
-    return is_held || has_no_line || !active_ids.contains(entry.first);
+    return has_no_line || !active_ids.contains(entry.first);
   });
   CancelObsoleteRequests(active_ids);
   return {};
@@ -186,6 +202,9 @@ void BatchRunner::StartLines() {
     if (next == nullptr || header.creation_revision() < next->batch.header().creation_revision())
       next = &run;
   }
+  std::erase_if(next_runs, [this](const auto& entry) {
+    return !CheckHistoryBytes(GetValues(), entry.first, loop_.GetTime()).IsOk();
+  });
   while (may_start_lines_ && total_count < kMaxOpenLineCount && !next_runs.empty()) {
     const auto next = std::ranges::min_element(
         next_runs, {}, [&](const auto& entry) { return open_counts[entry.first]; });
@@ -212,8 +231,11 @@ void BatchRunner::StartLines() {
 void BatchRunner::HandleResponse(Run& run, uint32_t line_number, const LineResponse& response) {
   Line& line = run.open_lines.at(line_number);
   line.call.reset();
-  const bool needs_new_request = NeedsNewRequest(response);
-  if (needs_new_request ? ++line.attempt_index < kMaxAttemptCount : IsTransient(response)) {
+  const coordinator::RequestEntry* entry = log_.GetState().FindRequest(response.request_id);
+  const bool has_former_model = entry != nullptr && entry->record->model_digest != model_digest_;
+  const bool needs_new_request = has_former_model || NeedsNewRequest(response);
+  if (needs_new_request ? ++line.attempt_index < kMaxAttemptCount || has_former_model
+                        : IsTransient(response)) {
     if (needs_new_request && !response.request_id.empty()) log_.RecordDelivery(response.request_id);
     if (!needs_new_request) run.retry_time = loop_.GetTime() + kLineRetryDelay;
     run.waiting_lines.push_front(std::move(run.open_lines.extract(line_number).mapped()));
@@ -221,6 +243,7 @@ void BatchRunner::HandleResponse(Run& run, uint32_t line_number, const LineRespo
   }
   if (response.body.size() <= kMaxResponseBytes) line.request_id = response.request_id;
   run.results.push_back(FormatResult(run.batch.header().id(), line.input, response));
+  if (entry != nullptr) run.results.back().model_digest = ViewText(model_digest_);
   CommitResults(run);
 }
 

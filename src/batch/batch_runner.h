@@ -14,8 +14,6 @@
 
 namespace codedlm::batch {
 
-inline constexpr size_t kMaxResponseBytes = 256 << 10;
-
 struct LineResponse {
   unsigned status = 0;
   std::string request_id;  // Empty if the call has not become a request.
@@ -90,6 +88,7 @@ class BatchRunner {
   RunnerServices services_;
   std::map<std::string, Run> runs_;  // By batch id.
   bool may_start_lines_ = false;
+  Digest model_digest_{};  // The station's.
   std::set<std::string> pending_subjects_;
   Duration unsaved_clock_time_{};
   CallbackGuard guard_;

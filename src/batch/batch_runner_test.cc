@@ -52,7 +52,8 @@ class BatchRunnerTest : public coordinator::RequestLogTest {
         return on_done({503, update.request->id, R"({"error":{"code":"request_refused"}})"});
       on_done({200, update.request->id,
                FormatJson({{"tokens", update.request->answer},
-                           {"padding", std::string(padding_size_, ' ')}})});
+                           {"padding", std::string(padding_size_, ' ')}}) +
+                   "\r\n"});
     };
     GetLog(id).SubmitRequest(MakeLineSpec(batch, Json::parse(body)["seed"]), key,
                              [=, this, weak = std::weak_ptr(subscription)](const auto& request) {
@@ -80,9 +81,23 @@ class BatchRunnerTest : public coordinator::RequestLogTest {
   proto::RecordHeader MakeHeader(const std::string& user) {
     proto::RecordHeader header;
     header.set_id(fmt::format("{:04}", ++record_count_));
+    header.set_creation_revision(record_count_);
     header.set_user(user);
     header.set_retention_seconds(120);
     return header;
+  }
+
+  // Uploads `chunk_count` chunks of 64 KiB. Returns the file's record.
+  Result<FileValue> UploadFile(const std::string& user, size_t chunk_count) {
+    FileValue file;
+    *file.mutable_header() = MakeHeader(user);
+    file.mutable_header()->set_retention_seconds(86400);
+    CODEDLM_RETURN_IF_ERROR(CommitChange(MakeUpload(file, MakeChunks(chunk_count, 64 << 10))));
+    return file;
+  }
+
+  static std::shared_ptr<std::vector<std::string>> MakeChunks(size_t count, size_t size) {
+    return std::make_shared<std::vector<std::string>>(count, std::string(size, '\n'));
   }
 
   BatchValue CreateBatch(uint32_t line_count, const std::string& user = "user") {
@@ -122,7 +137,9 @@ class BatchRunnerTest : public coordinator::RequestLogTest {
         UserKeys(batch.header().user()).MakeDataDirectory(MakeResultFileId(batch, false)));
     ASSERT_EQ(entries.size(), count);
     for (uint32_t index = 0; index < count; ++index) {
-      const Json line = Json::parse(*entries[index].DecodeContent());
+      const std::string_view text = *entries[index].DecodeContent();
+      EXPECT_EQ(text.find_first_of("\r\n"), text.size() - 1);
+      const Json line = Json::parse(text);
       EXPECT_EQ(line["custom_id"], index + 1);
       EXPECT_EQ(line["response"]["body"]["tokens"].get<std::vector<TokenId>>(),
                 ComputeFakeAnswer(MakeLineSpec(batch, index + 1)));
@@ -207,6 +224,81 @@ TEST_F(BatchRunnerTest, BatchFailsAtTheQuotaAndKeepsItsResults) {
   EXPECT_EQ(CommitChange(MakeUpload(upload, chunks)).GetCode(), StatusCode::kResourceExhausted);
   EXPECT_TRUE(CommitChange(MakeFileDeletion(*output)).IsOk());
   EXPECT_TRUE(CommitChange(MakeUpload(upload, chunks)).IsOk());
+}
+
+TEST_F(BatchRunnerTest, BatchWaitsWhileOtherFilesLeaveNoRoom) {
+  SetPauseReason("no devices");
+  padding_size_ = 200'000;
+  const BatchValue first = CreateBatch(70, "first");
+  RunFor(1);
+  const BatchValue second = CreateBatch(70, "second");
+  const FileValue file = *UploadFile("other", 120);
+  SetPauseReason("");
+  ASSERT_TRUE(
+      RunUntil([&] { return !ResultQuota(GetValues()).CheckRoomForResult(second).IsOk(); }));
+  ASSERT_NO_FATAL_FAILURE(ExpectAllResults(first, 70));
+  RunFor(30);
+  EXPECT_EQ(ReadBatch(second).state(), BatchValue::ACTIVE);
+  EXPECT_LE(GetValues().GetTotals(kUsersDirectory).charged_bytes, kMaxStoredBytes);
+  EXPECT_TRUE(CommitChange(MakeFileDeletion(file)).IsOk());
+  const std::string output_key = UserKeys("first").MakeFileKey(MakeResultFileId(first, false));
+  EXPECT_TRUE(
+      CommitChange(MakeFileDeletion(*ReadRecord<FileValue>(GetValues(), output_key))).IsOk());
+  ExpectAllResults(second, 70);
+}
+
+TEST_F(BatchRunnerTest, ResultOfAnotherModelReplacesAllEarlierOnes) {
+  SetPauseReason("no devices");
+  const BatchValue batch = CreateBatch(3);
+  const auto commit_results = [&](std::vector<LineResult> results) {
+    EXPECT_TRUE(CommitChange(MakeResultCommit(batch, std::move(results), 0)).IsOk());
+  };
+  commit_results({{.line_number = 1, .text = "old", .model_digest = "old"}});
+  commit_results({{.line_number = 2, .text = "old", .model_digest = "old"},
+                  {.line_number = 3, .text = "newer", .model_digest = "newer"}});
+  EXPECT_EQ(ReadBatch(batch).outputs().line_count(), 1);
+  EXPECT_TRUE(HasResult(GetValues(), batch, 3));
+  SetPauseReason("");  // The station has a third model.
+  ExpectAllResults(batch, 3);
+}
+
+TEST_F(BatchRunnerTest, DeletedFilesCountUntilTheStoreHasCompactedThem) {
+  const auto check_history = [&](const std::string& user) {
+    return CheckHistoryBytes(GetValues(), user, loops_[2].GetTime()).GetCode();
+  };
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_EQ(check_history("user"), StatusCode::kOk);
+    EXPECT_TRUE(CommitChange(MakeFileDeletion(*UploadFile("user", 128))).IsOk());
+  }
+  EXPECT_EQ(check_history("user"), StatusCode::kResourceExhausted);
+  EXPECT_EQ(check_history("other"), StatusCode::kOk);
+  RunFor(120);
+  EXPECT_EQ(check_history("user"), StatusCode::kOk);
+}
+
+TEST_F(BatchRunnerTest, WriteThatTheStoreRejectsFailsAloneAndAtOnce) {
+  RunFor(3);
+  std::vector<std::optional<StatusCode>> codes(3);
+  for (size_t index = 0; index < codes.size(); ++index) {
+    FileValue file;
+    *file.mutable_header() = MakeHeader("user");
+    GetLog(2).CommitUserChange(
+        "", MakeUpload(file, MakeChunks(1, index == 1 ? 2 << 20 : 10)),
+        [&, index](const Status& status) { codes[index] = status.GetCode(); });
+  }
+  RunFor(1);
+  EXPECT_THAT(codes, ::testing::ElementsAre(StatusCode::kOk, StatusCode::kInvalidArgument,
+                                            StatusCode::kOk));
+}
+
+TEST_F(BatchRunnerTest, SubmissionOvertakesALongUpload) {
+  RunFor(3);
+  FileValue file;
+  *file.mutable_header() = MakeHeader("user");
+  const std::string directory = UserKeys("user").MakeDataDirectory(file.header().id());
+  GetLog(2).CommitUserChange("", MakeUpload(file, MakeChunks(128, 64 << 10)), [](const Status&) {});
+  SubmitRequest(2, MakeSpec(5));
+  EXPECT_LT(GetValues().GetTotals(directory).key_count, 128);
 }
 
 TEST_F(BatchRunnerTest, RetentionStartsAtTheEndAndContinuesAfterARestart) {

@@ -7,19 +7,26 @@
 namespace codedlm::request {
 namespace {
 
-Json FormatPieces(const std::vector<TokenId>& tokens, const text::TextCodec& codec) {
-  Json pieces = Json::array();
-  for (const TokenId token : tokens) {
-    const std::string_view bytes = codec.GetTokenSpelling(token);
-    pieces.push_back(
-        {{"id", token}, {"piece", IsValidUtf8(bytes) ? Json(bytes) : Json(ViewBytes(bytes))}});
+Json FormatPiece(TokenId token, const text::TextCodec& codec) {
+  const std::string_view bytes = codec.GetTokenSpelling(token);
+  return {{"id", token}, {"piece", IsValidUtf8(bytes) ? Json(bytes) : Json(ViewBytes(bytes))}};
+}
+
+// A tree of all tokens would take 15 times the memory of its text.
+std::string FormatTokens(const std::vector<TokenId>& tokens, bool has_pieces,
+                         const text::TextCodec& codec) {
+  std::string text = R"({"tokens":[)";
+  for (const TokenId& token : tokens) {
+    if (&token != tokens.data()) text += ',';
+    text += has_pieces ? FormatJson(FormatPiece(token, codec)) : std::to_string(token);
   }
-  return pieces;
+  text += "]}";
+  return text;
 }
 
 }  // namespace
 
-Result<Json> TokenizeContent(std::string_view body, const text::TextCodec& codec) {
+Result<std::string> TokenizeContent(std::string_view body, const text::TextCodec& codec) {
   CODEDLM_RETURN_IF_ERROR(CheckValueCount(body, codec, RequestKind::kChat));
   CODEDLM_ASSIGN_OR_RETURN(const Json root, ParseJsonObject(body));
   ParameterReader reader(root);
@@ -36,7 +43,7 @@ Result<Json> TokenizeContent(std::string_view body, const text::TextCodec& codec
   CODEDLM_ASSIGN_OR_RETURN(const std::vector<TokenId> tokens, adds_leading_tokens
                                                                   ? codec.EncodePrompt(text)
                                                                   : codec.EncodeAnswerStart(text));
-  return Json{{"tokens", has_pieces ? FormatPieces(tokens, codec) : Json(tokens)}};
+  return FormatTokens(tokens, has_pieces, codec);
 }
 
 }  // namespace codedlm::request

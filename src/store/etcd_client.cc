@@ -21,7 +21,9 @@ constexpr size_t kTargetPageBytes = 1 << 20;
 constexpr size_t kBasePageKeyCount = 256;
 constexpr size_t kMaxPageKeyCount = 2048;
 constexpr size_t kRemainingKeysPerPageKey = 16;
+constexpr int kGrpcInvalidArgument = 3;
 constexpr int kGrpcOutOfRange = 11;  // The revision is compacted, or in the future.
+constexpr std::string_view kTransactionPath = "/v3/kv/txn";
 constexpr std::string_view kAlarmPrefix = "memberID:";
 // As a key it is the lowest one; as the end of a range it means "no end".
 constexpr std::string_view kZeroByte("\0", 1);
@@ -108,10 +110,14 @@ Result<std::vector<KeyChange>> ReadWatchResponse(const json& response,
   return changes;
 }
 
-Status ReadError(const json& response) {
-  const bool is_out_of_range = response.value("code", 0) == kGrpcOutOfRange;
-  return {is_out_of_range ? StatusCode::kNotFound : StatusCode::kUnavailable,
-          response.value("message", "unknown etcd error")};
+Status ReadError(const json& response, bool is_transaction) {
+  const int code = response.value("code", 0);
+  const std::string message = response.value("message", "unknown etcd error");
+  // Beyond 2 MiB, gRPC rejects the message with the code that a full database also has.
+  if (is_transaction &&
+      (code == kGrpcInvalidArgument || message.find("larger than max") != std::string::npos))
+    return {StatusCode::kInvalidArgument, message};
+  return {code == kGrpcOutOfRange ? StatusCode::kNotFound : StatusCode::kUnavailable, message};
 }
 
 template <typename T, typename Parser>
@@ -165,11 +171,11 @@ Result<std::unique_ptr<EtcdClient>> EtcdClient::Create(net::AsioEventLoop& loop,
 template <typename T>
 void EtcdClient::CallMethod(std::string_view path, const json& request,
                             std::function<T(const json&)> parse_response, Callback<T> on_done) {
-  auto on_response = [this, server_index = server_index_,
+  auto on_response = [this, server_index = server_index_, is_transaction = path == kTransactionPath,
                       parse_response = std::move(parse_response),
                       on_done = std::move(on_done)](const Result<net::HttpsReply>& response) {
     const auto parse_json = [&](const json& body) -> Result<T> {
-      if (response->status_code != 200) return ReadError(body);
+      if (response->status_code != 200) return ReadError(body, is_transaction);
       return parse_response(body);
     };
     Result<T> result =
@@ -205,7 +211,7 @@ void EtcdClient::CommitEmptyWrite(Marker proven_marker, Callback<StorePosition> 
 
 void EtcdClient::CommitTransaction(const Transaction& transaction,
                                    Callback<StorePosition> on_done) {
-  CallMethod<StorePosition>("/v3/kv/txn", EncodeTransaction(transaction), ReadHeader,
+  CallMethod<StorePosition>(kTransactionPath, EncodeTransaction(transaction), ReadHeader,
                             std::move(on_done));
 }
 

@@ -107,7 +107,9 @@ class SupervisedEtcdStore final : public EtcdStore {
     client_->CommitTransaction(
         transaction, [this, number = ++commits_.started_count,
                       on_done = std::move(on_done)](const Result<StorePosition>& position) {
-          commits_.RecordStatus(number, position.GetStatus());
+          // The rejection of one transaction's content says nothing about the store's health.
+          if (position.GetStatus().GetCode() != StatusCode::kInvalidArgument)
+            commits_.RecordStatus(number, position.GetStatus());
           on_done(position);
         });
   }

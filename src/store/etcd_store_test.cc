@@ -30,6 +30,18 @@ pid_t FindChild(pid_t pid) {
   return child;
 }
 
+TEST_F(EtcdClusterTest, TransactionThatCanNeverSucceedIsAnInvalidArgument) {
+  StartCluster(1);
+  for (const Transaction& transaction : {Transaction{.puts = {{"a", std::string(1'700'000, 'v')}}},
+                                         Transaction{.puts = {{"a", std::string(2'200'000, 'v')}}},
+                                         Transaction{.puts = {{"a", "1"}, {"a", "2"}}}}) {
+    const auto position = AwaitResult<Result<StorePosition>>(
+        [&](auto on_done) { GetStore(0).CommitTransaction(transaction, on_done); });
+    EXPECT_EQ(position.GetStatus().GetCode(), StatusCode::kInvalidArgument);
+  }
+  EXPECT_TRUE(GetStore(0).CheckCommits().IsOk());
+}
+
 TEST_F(EtcdClusterTest, TransactionsRangesAndWatchesFollowTheContract) {
   StartCluster(1);
   EtcdStore& store = GetStore(0);

@@ -117,6 +117,8 @@ def test_invalid_body_fails_only_its_line(shared_station):
         create_batch(client, content.decode("utf-8-sig").encode("utf-16"))
     with pytest.raises(openai.BadRequestError, match="'endpoint' must be /v1/responses"):
         create_batch(client, content)
+    with pytest.raises(openai.BadRequestError, match="line 1: it has 2000"):
+        create_batch(client, encode_lines(bodies[:1]).strip() + b" " * 2_000_000)
     with pytest.raises(openai.APIStatusError, match="exceeds"):
         create_batch(client, b" " * (9 << 20))
 

@@ -36,6 +36,7 @@ MODEL = ScriptedModel(
         [".", "It rained", " 7 mm"],  # The text that follows a tool's result ends with a period.
         ["#", '{"low": ', "-3}"],
         ["@", OUTPUT_CALL],
+        ["%", '<tool_call>{"name": "get_rain", "arguments": {\r\n"serial": 5\n}}</tool_call>'],
     ]
 )
 TEXT = "No frost at 小; sow now"
@@ -174,11 +175,57 @@ def test_agent_frameworks():
     asyncio.run(run_agents())
 
 
+def test_tool_runner_of_the_anthropic_sdk():
+    runner = anthropic.Anthropic().beta.messages.tool_runner(
+        model="any",
+        max_tokens=50,
+        tools=[anthropic.beta_tool(get_rain)],
+        messages=make_turns("Rain!"),
+    )
+    assert runner.until_done().content[-1].text == "It rained 7 mm"
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+def test_pydantic_ai_returns_the_reasoning_in_the_turn_of_the_assistant(replica, is_streamed):
+    async def read_events(_context, events):
+        async for _ in events:
+            pass
+
+    agent = pydantic_ai.Agent("anthropic:any", tools=[get_rain])
+    run = agent.run("Rain!", event_stream_handler=read_events if is_streamed else None)
+    request = replica.fetch_json(f"/v1/requests/{asyncio.run(run).response.provider_response_id}")
+    prompt = bytes(request["request"]["prompt"]).decode()
+    assert prompt.count("Ask first") == 1
+    assert "assistant: Ask first" in prompt
+
+
+def test_batch_result_with_indented_arguments_is_one_line():
+    client = openai.OpenAI()
+    body = {
+        "messages": make_turns("Rain%"),
+        "tools": [{"name": "get_rain", "input_schema": SCHEMA}],
+    }
+    content = json.dumps({"custom_id": "a", "body": body}).encode()
+    file = client.files.create(file=("input.jsonl", content), purpose="batch")
+    batch = client.batches.create(
+        input_file_id=file.id, endpoint="/v1/messages", completion_window="24h"
+    )
+    wait_until(lambda: client.batches.retrieve(batch.id).output_file_id, "the batch ends")
+    [line] = client.files.content(client.batches.retrieve(batch.id).output_file_id).iter_lines()
+    assert json.loads(line)["response"]["body"]["content"][0]["input"] == {"serial": 5}
+
+
 @pytest.mark.parametrize("path", ["/v1/responses", "/v1/messages"])
 def test_stream_resumes_after_any_event_on_any_replica(station, path):
     body = {
-        "/v1/responses": {"input": "Rain!", "tools": [{"type": "function", "name": "get_rain"}]},
-        "/v1/messages": {"messages": make_turns("Rain!"), "tools": [{"name": "get_rain"}]},
+        "/v1/responses": {
+            "input": "Rain!",
+            "tools": [{"type": "function", "name": "get_rain", "parameters": SCHEMA}],
+        },
+        "/v1/messages": {
+            "messages": make_turns("Rain!"),
+            "tools": [{"name": "get_rain", "input_schema": SCHEMA}],
+        },
     }[path]
     with station.replicas[0].send_request("POST", path, body | {"stream": True}) as response:
         stream = collect_stream(response)

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kTickPeriod = std::chrono::milliseconds(50);
 constexpr Duration kMaxStall = std::chrono::milliseconds(1600);
+constexpr size_t kMaxRequestBytes = 1536 << 10;  // As in etcd.
 
 Status MakeCompactionError() { return {StatusCode::kNotFound, "the revision has been compacted"}; }
 
@@ -24,6 +25,14 @@ class SimulatedStore::Client final : public store::KeyValueStore {
                          Callback<store::StorePosition> on_done) override {
     CODEDLM_CHECK(transaction.conditions.size() <= store::kMaxTransactionOperations &&
                   transaction.GetWriteCount() <= store::kMaxTransactionOperations);
+    const auto is_too_large = [](const store::Transaction::Put& put) {
+      return put.value.size() > kMaxRequestBytes;
+    };
+    if (std::ranges::any_of(transaction.puts, is_too_large)) {
+      return StartCall<store::StorePosition>(
+          [] { return Status(StatusCode::kInvalidArgument, "request is too large"); },
+          std::move(on_done));
+    }
     StartCall<store::StorePosition>(
         [&store = store_, transaction] { return store.ApplyTransaction(transaction); },
         std::move(on_done),

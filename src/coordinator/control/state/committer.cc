@@ -29,6 +29,8 @@ void Committer::CommitTransaction(store::Transaction transaction) {
   attempt_deadline_ = attempt_start_time_ + kAttemptTimeout;
   auto on_result = [this](Result<store::StorePosition> position) {
     if (!position.IsOk()) {
+      if (position.GetStatus().GetCode() == StatusCode::kInvalidArgument)
+        rejection_ = position.GetStatus();
       attempt_deadline_ = {};  // The next check ends the attempt, which limits the retry rate.
       return;
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/event_loop.h"
 #include "coordinator/control/state/mirror.h"
@@ -22,6 +23,9 @@ class Committer {
   Duration GetAttemptAge() const;
   // Requires IsIdle. Does nothing if `transaction` has no writes.
   void CommitTransaction(store::Transaction transaction);
+  // Returns, once, the error with which the store has rejected the last transaction for its
+  // content. No repetition can succeed.
+  Status TakeRejection() { return std::exchange(rejection_, {}); }
 
  private:
   void CheckAttempt();
@@ -36,6 +40,7 @@ class Committer {
   uint64_t attempt_term_ = 0;
   TimePoint attempt_start_time_;
   TimePoint attempt_deadline_;
+  Status rejection_;
 };
 
 }  // namespace codedlm::coordinator

@@ -59,7 +59,7 @@ Status StationState::ApplyChange(const store::KeyChange& change, TimePoint time,
   if (!key->request_id.empty()) return ApplyRequestChange(*key, change, time, summary);
   if (key->kind == KeyKind::kIdempotency) return ApplyIdempotencyChange(change);
   if (key->kind == KeyKind::kRetentionClock) return ApplyRetentionClockChange(change, time);
-  if (key->kind == KeyKind::kBatch) return batch_values_.ApplyChange(change);
+  if (key->kind == KeyKind::kBatch) return batch_values_.ApplyChange(change, time);
   if (!change.value) return {};  // No other key is ever deleted.
   key_revisions_[change.key] = change.revision;
   return ApplyRecordChange(key->kind, change, summary);

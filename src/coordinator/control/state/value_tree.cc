@@ -8,8 +8,11 @@ Result<std::string_view> ValueTree::Entry::DecodeContent() const {
   return DecodeBytes(key, *value, revision);
 }
 
-Status ValueTree::ApplyChange(const store::KeyChange& change) {
-  if (const auto previous = entries_.extract(change.key)) ChangeTotals(previous.mapped(), -1);
+Status ValueTree::ApplyChange(const store::KeyChange& change, TimePoint time) {
+  if (const auto previous = entries_.extract(change.key)) {
+    ChangeTotals(previous.mapped(), -1);
+    AddToHistory(previous.mapped(), time);
+  }
   if (!change.value) return {};
   const Entry entry{change.key, change.revision, std::make_shared<std::string>(*change.value)};
   CODEDLM_RETURN_IF_ERROR(entry.DecodeContent().GetStatus());
@@ -24,6 +27,27 @@ void ValueTree::ChangeTotals(const Entry& entry, int sign) {
     position->second.charged_bytes += sign * (entry.value->size() + kKeyOverheadBytes);
     if (position->second.key_count == 0) totals_.erase(position);
   }
+}
+
+void ValueTree::AddToHistory(const Entry& entry, TimePoint time) {
+  while (!history_.empty() && time - history_.front().start_time >= kHistoryPeriod)
+    history_.pop_front();
+  if (history_.empty() || time - history_.back().start_time >= kHistoryPeriod / 12)
+    history_.push_back({time});
+  for (size_t end = 0; (end = entry.key.find('/', end)) != std::string::npos;) {
+    history_.back().bytes_by_directory[entry.key.substr(0, ++end)] +=
+        entry.value->size() + kKeyOverheadBytes;
+  }
+}
+
+uint64_t ValueTree::GetHistoryBytes(const std::string& directory, TimePoint time) const {
+  uint64_t bytes = 0;
+  for (const auto& [start_time, bytes_by_directory] : history_) {
+    const auto position = bytes_by_directory.find(directory);
+    if (time - start_time < kHistoryPeriod && position != bytes_by_directory.end())
+      bytes += position->second;
+  }
+  return bytes;
 }
 
 const ValueTree::Entry* ValueTree::FindEntry(const std::string& key) const {

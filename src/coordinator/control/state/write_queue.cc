@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 #include <utility>
-#include <vector>
 
 namespace codedlm::coordinator {
 namespace {
@@ -29,7 +28,11 @@ WriteQueue::WriteQueue(EventLoop& loop, store::KeyValueStore& store, Mirror& mir
       committer_(loop, store, mirror, counters, [this] { RunMutations(); }) {}
 
 void WriteQueue::AddMutation(Mutation mutation) {
-  mutations_.push_back(std::move(mutation));
+  const auto is_overtaken = [&](const Entry& entry) {
+    return entry.mutation.is_bulk && !mutation.is_bulk;
+  };
+  const auto position = std::ranges::find_if(entries_, is_overtaken);
+  entries_.insert(position, {.mutation = std::move(mutation)});
   if (std::exchange(is_run_posted_, true)) return;
   loop_.PostTask(guard_.WrapCallback([this] {
     is_run_posted_ = false;
@@ -38,39 +41,60 @@ void WriteQueue::AddMutation(Mutation mutation) {
 }
 
 bool WriteQueue::HasSubject(const std::string& subject) const {
-  return std::any_of(mutations_.begin(), mutations_.end(),
-                     [&](const Mutation& mutation) { return mutation.subject == subject; });
+  return std::ranges::any_of(entries_,
+                             [&](const Entry& entry) { return entry.mutation.subject == subject; });
 }
 
 bool WriteQueue::HasExpired(const Mutation& mutation) const {
   return mutation.deadline && (loop_.GetTime() >= *mutation.deadline || mirror_.IsCutOff());
 }
 
-void WriteQueue::RunMutations() {
+void WriteQueue::FinishAttempt() {
+  const Status rejection = committer_.TakeRejection();
+  for (Entry& entry : entries_) {
+    if (!std::exchange(entry.is_in_attempt, false) || rejection.IsOk()) continue;
+    if (!std::exchange(entry.is_isolated, true)) continue;
+    entry.status = MakeError(StatusCode::kInvalidArgument, "the store rejects this write: {}",
+                             rejection.GetMessage());
+  }
+}
+
+store::Transaction WriteQueue::PlanGroup() {
   const StationState& state = mirror_.GetState();
   // An empty store gets its cluster version first. With this condition, no write that was planned
   // for an earlier version follows a migration.
-  const bool can_plan =
-      committer_.IsIdle() && !state.IsEmpty() && !state.GetClusterVersionRecord().IsMigrating();
+  if (state.IsEmpty() || state.GetClusterVersionRecord().IsMigrating()) return {};
   store::Transaction transaction{
       .conditions = {{kClusterVersionKey, state.GetKeyRevision(kClusterVersionKey)}}};
   std::set<std::string> subjects;
-  std::vector<std::pair<Mutation, Status>> finished;
-  for (auto mutation = mutations_.begin(); mutation != mutations_.end();) {
-    std::optional<Status> status;
-    if (can_plan && !subjects.contains(mutation->subject) && CanGrowGroup(transaction)) {
-      status = mutation->plan(state, transaction);
-      if (!status) subjects.insert(mutation->subject);
-    }
-    if (!status && HasExpired(*mutation)) {
-      status = MakeError(StatusCode::kUnavailable, "the store did not confirm the write in time");
-    }
-    if (status) finished.emplace_back(std::move(*mutation), std::move(*status));
-    mutation = status ? mutations_.erase(mutation) : std::next(mutation);
+  for (Entry& entry : entries_) {
+    if (entry.status || subjects.contains(entry.mutation.subject)) continue;
+    if (!CanGrowGroup(transaction) || (entry.is_isolated && !subjects.empty())) break;
+    entry.status = entry.mutation.plan(state, transaction);
+    if (entry.status) continue;
+    entry.is_in_attempt = true;
+    subjects.insert(entry.mutation.subject);
+    if (entry.is_isolated) break;
   }
-  if (committer_.IsIdle()) committer_.CommitTransaction(std::move(transaction));
-  for (const auto& [mutation, status] : finished) {
-    if (mutation.on_done) mutation.on_done(status);
+  return transaction;
+}
+
+void WriteQueue::RunMutations() {
+  if (committer_.IsIdle()) {
+    FinishAttempt();
+    committer_.CommitTransaction(PlanGroup());
+  }
+  std::list<Entry> finished;
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const auto entry = next++;
+    if (!entry->status && HasExpired(entry->mutation)) {
+      entry->status =
+          MakeError(StatusCode::kUnavailable, "the store did not confirm the write in time");
+    }
+    if (entry->status) finished.splice(finished.end(), entries_, entry);
+  }
+  for (const Entry& entry : finished) {
+    if (entry.mutation.on_done) entry.mutation.on_done(*entry.status);
   }
 }
 

@@ -19,11 +19,14 @@ struct Mutation {
       plan;
   std::optional<TimePoint> deadline;    // After it, the status is kUnavailable.
   std::function<void(Status)> on_done;  // May be empty.
+  // It may need many transactions, so it follows all mutations without this flag.
+  bool is_bulk = false;
 };
 
 inline constexpr size_t kMaxMutationOperations = 72;
 
-// Commits mutations in groups, and plans each one again until the mirror shows its result.
+// Commits mutations in groups, and plans each one again until the mirror shows its result. One
+// that the store rejects fails with kInvalidArgument, and no other fails with it.
 class WriteQueue {
  public:
   WriteQueue(EventLoop& loop, store::KeyValueStore& store, Mirror& mirror, LogCounters& counters);
@@ -35,12 +38,21 @@ class WriteQueue {
   void RunMutations();
 
  private:
+  struct Entry {
+    Mutation mutation;
+    bool is_in_attempt = false;  // The latest transaction has its writes.
+    bool is_isolated = false;    // It was in a rejected group, and shares no further transaction.
+    std::optional<Status> status;
+  };
+
   bool HasExpired(const Mutation& mutation) const;
+  void FinishAttempt();
+  store::Transaction PlanGroup();
 
   EventLoop& loop_;
   Mirror& mirror_;
   Committer committer_;
-  std::list<Mutation> mutations_;
+  std::list<Entry> entries_;
   bool is_run_posted_ = false;
   CallbackGuard guard_;
 };
