@@ -51,7 +51,7 @@ set(modules
   disk_cache
   store
   cooperative
-  library
+  api/pages library
   station/defaults station station/boards
   launcher
   device
@@ -64,7 +64,7 @@ set(modules
   batch
   client
   admin
-  api/pages api
+  api
   proxy
   coordinator_node
   cli

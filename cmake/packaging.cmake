@@ -22,6 +22,7 @@ foreach(library IN ITEMS fmt pcre2 protobuf spdlog sqlite3 tomlplusplus utf8proc
   install(FILES ${license_file} DESTINATION share/doc/codedlm/licenses RENAME ${library})
 endforeach()
 install(FILES /usr/share/doc/libjs-pdf/copyright DESTINATION share/doc/codedlm/licenses RENAME pdf.js)
+install(FILES /usr/share/doc/libjs-sax/copyright DESTINATION share/doc/codedlm/licenses RENAME sax.js)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
@@ -45,8 +46,8 @@ set(CPACK_DEBIAN_MAIN_PACKAGE_CONTROL_EXTRA
 set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
 # Only coordinators run etcd. Early releases of 3.4 cannot force a new cluster after a learner.
 set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS "etcd-server (>= 3.4.23), ethtool")
-# Only `codedlm library add` reads a PDF, on the operator's machine.
-set(CPACK_DEBIAN_MAIN_PACKAGE_SUGGESTS poppler-utils)
+# Only `codedlm library add` reads PDF and DOCX files, on the operator's machine.
+set(CPACK_DEBIAN_MAIN_PACKAGE_SUGGESTS "nodejs (>= 18)")
 if(CMAKE_CROSSCOMPILING)
   # dpkg-shlibdeps knows only the host's packages, so the caller passes the dependencies.
   set(CPACK_DEBIAN_PACKAGE_ARCHITECTURE arm64)

@@ -1,4 +1,6 @@
+#include <atomic>
 #include <set>
+#include <thread>
 
 #include "admin/library_editor.h"
 #include "cli/registry_command.h"
@@ -8,13 +10,35 @@
 namespace codedlm::cli {
 namespace {
 
+// Each reader of a PDF or DOCX file is a process of its own.
+constexpr unsigned kMaxDocumentReaderCount = 8;
+constexpr size_t kMaxListedOutdatedCount = 10;
+
+std::vector<Result<library::DocumentText>> ReadDocumentsInParallel(
+    const std::vector<std::filesystem::path>& paths, const std::string& encoding) {
+  std::vector<Result<library::DocumentText>> results(paths.size(), library::DocumentText());
+  std::atomic<size_t> next_index = 0;
+  std::vector<std::thread> threads(
+      std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDocumentReaderCount));
+  for (std::thread& thread : threads) {
+    thread = std::thread([&] {
+      for (size_t index = next_index++; index < paths.size(); index = next_index++)
+        results[index] = library::ReadDocument(paths[index], encoding);
+    });
+  }
+  for (std::thread& thread : threads) thread.join();
+  return results;
+}
+
 // Reports every file that cannot be read, so that one more run can add them all.
 Result<std::vector<library::DocumentText>> ReadLibraryDocuments(
     const std::vector<std::filesystem::path>& paths, const std::string& encoding) {
   std::vector<library::DocumentText> documents;
   std::set<std::string> names;
-  for (const std::filesystem::path& path : paths) {
-    Result<library::DocumentText> document = library::ReadDocument(path, encoding);
+  auto results = ReadDocumentsInParallel(paths, encoding);
+  for (size_t index = 0; index < paths.size(); ++index) {
+    const std::filesystem::path& path = paths[index];
+    Result<library::DocumentText>& document = results[index];
     if (document.IsOk() && names.insert(document->name).second) {
       documents.push_back(*std::move(document));
       continue;
@@ -37,6 +61,28 @@ std::string DescribeDocumentPages(const library::DocumentText& document) {
                          : ". Pages without readable text: " + document.unreadable_pages);
 }
 
+bool IsOutdated(const proto::LibraryManifest::Document& document) {
+  return document.reader_version() < library::kReaderVersion;
+}
+
+// The library has only a document's passages, so the operator must supply its file again.
+void PrintOutdatedDocuments(const proto::LibraryManifest& manifest) {
+  std::vector<std::string> names;
+  for (const auto& document : manifest.documents()) {
+    if (IsOutdated(document)) names.push_back(client::ReplaceControlCharacters(document.name()));
+  }
+  if (names.empty()) return;
+  if (const size_t count = names.size(); count > kMaxListedOutdatedCount) {
+    names.resize(kMaxListedOutdatedCount);
+    names.push_back(fmt::format("and {} more that `codedlm library list` marks",
+                                count - kMaxListedOutdatedCount));
+  }
+  fmt::print(stderr,
+             "An earlier release read these documents, and may have changed their values. Add them "
+             "again: {}\n",
+             fmt::join(names, ", "));
+}
+
 CommandRegistration::Action DefineLibraryAdd(CLI::App& command) {
   const auto paths = std::make_shared<std::vector<std::filesystem::path>>();
   const auto encoding = std::make_shared<std::string>();
@@ -51,7 +97,12 @@ CommandRegistration::Action DefineLibraryAdd(CLI::App& command) {
     for (const library::DocumentText& document : documents) {
       fmt::print("Added {}: {}.\n", client::ReplaceControlCharacters(document.name),
                  DescribeDocumentPages(document));
+      for (const std::string& notice : document.notices) {
+        fmt::print("  Not read exactly, so check the original: {}\n",
+                   client::ReplaceControlCharacters(notice));
+      }
     }
+    PrintOutdatedDocuments(editor.GetManifest());
     return editor.SynchronizeLibrary();
   });
 }
@@ -63,6 +114,7 @@ CommandRegistration::Action DefineLibraryRemove(CLI::App& command) {
     std::ranges::transform(*names, names->begin(), library::NormalizeText);
     admin::LibraryEditor editor(cooperative);
     CODEDLM_RETURN_IF_ERROR(editor.ChangeDocuments({}, *names));
+    PrintOutdatedDocuments(editor.GetManifest());
     return editor.SynchronizeLibrary();
   });
 }
@@ -72,10 +124,13 @@ CommandRegistration::Action DefineLibraryList(CLI::App& command) {
     const admin::LibraryEditor editor(cooperative);
     CODEDLM_RETURN_IF_ERROR(editor.CheckManifestIntact());
     std::vector<std::vector<std::string>> rows = {{"DOCUMENT", "PAGES"}};
-    for (const auto& document : editor.GetManifest().documents())
-      rows.push_back({document.name(), std::to_string(document.page_count())});
+    for (const auto& document : editor.GetManifest().documents()) {
+      rows.push_back({document.name(), fmt::format("{}{}", document.page_count(),
+                                                   IsOutdated(document) ? " (add again)" : "")});
+    }
     fmt::print("{}Revision {}\n", client::ReplaceControlCharacters(client::FormatTable(rows)),
                editor.GetManifest().revision());
+    PrintOutdatedDocuments(editor.GetManifest());
     return Status();
   });
 }
@@ -88,7 +143,9 @@ CommandRegistration::Action DefineLibrarySync(CLI::App& command) {
   return DefineRegistryAction(command, [=](station::CooperativeRegistry& cooperative) -> Status {
     admin::LibraryEditor editor(cooperative);
     if (!revision_id->empty()) CODEDLM_RETURN_IF_ERROR(editor.KeepRevision(*revision_id));
-    return editor.SynchronizeLibrary();
+    Status status = editor.SynchronizeLibrary();
+    PrintOutdatedDocuments(editor.GetManifest());
+    return status;
   });
 }
 

@@ -7,10 +7,9 @@
 #include "base/file.h"
 #include "base/utf8.h"
 #include "cooperative/csv_table.h"
-#include "library/docx_reader.h"
 #include "library/keywords.h"
 #include "library/passage.h"
-#include "library/pdf_reader.h"
+#include "library/script_reader.h"
 
 namespace codedlm::library {
 namespace {
@@ -35,7 +34,7 @@ Result<std::string> DecodeTextFile(std::string_view bytes, const std::string& en
   return MakeDocumentError("it is not UTF-8; name its encoding, as in --encoding windows-1252");
 }
 
-// A font without a Unicode mapping gives control characters or U+FFFD.
+// Binary data has control characters or U+FFFD.
 bool IsReadable(std::string_view page) {
   size_t invalid_count = 0;
   for (std::string_view rest = page; !rest.empty();) {
@@ -46,20 +45,7 @@ bool IsReadable(std::string_view page) {
   return invalid_count * 10 <= page.size() && !ListKeywords(page).empty();
 }
 
-// `numbers` are ascending.
-std::string FormatRanges(const std::vector<size_t>& numbers) {
-  std::string text;
-  for (size_t index = 0; index < numbers.size(); ++index) {
-    if (index == 0 || numbers[index - 1] + 1 != numbers[index]) {
-      text += fmt::format("{}{}", index == 0 ? "" : ", ", numbers[index]);
-    } else if (index + 1 == numbers.size() || numbers[index] + 1 != numbers[index + 1]) {
-      text += fmt::format("-{}", numbers[index]);
-    }
-  }
-  return text;
-}
-
-Result<DocumentText> SplitDocument(const std::string& text, bool is_pdf) {
+Result<DocumentText> SplitDocument(const std::string& text) {
   if (text.size() > kMaxDocumentTextBytes) {
     return MakeDocumentError(fmt::format("its text has {} bytes, and the limit is {}", text.size(),
                                          kMaxDocumentTextBytes));
@@ -67,33 +53,18 @@ Result<DocumentText> SplitDocument(const std::string& text, bool is_pdf) {
   DocumentText document;
   boost::algorithm::split(document.pages, text, [](char byte) { return byte == '\f'; });
   if (document.pages.back().empty()) document.pages.pop_back();
-  std::vector<size_t> unreadable_pages;
-  for (size_t index = 0; index < document.pages.size(); ++index) {
-    std::string& page = document.pages[index];
-    page = IsReadable(page) ? NormalizeText(page) : "";
-    if (page.empty()) unreadable_pages.push_back(index + 1);
-  }
-  if (unreadable_pages.size() == document.pages.size()) {
-    return MakeDocumentError(
-        is_pdf ? "the PDF has no readable text; if it is scanned, run text recognition (OCR) first"
-               : "it has no text");
-  }
-  if (is_pdf) document.unreadable_pages = FormatRanges(unreadable_pages);
+  for (std::string& page : document.pages) page = IsReadable(page) ? NormalizeText(page) : "";
+  if (std::ranges::all_of(document.pages, &std::string::empty))
+    return MakeDocumentError("it has no text");
   return document;
 }
 
 Result<DocumentText> ExtractDocument(const std::filesystem::path& path, std::string_view bytes,
                                      const std::string& encoding) {
-  if (bytes.starts_with("PK\3\4")) {
-    CODEDLM_ASSIGN_OR_RETURN(const std::string text, ExtractDocxText(bytes));
-    CODEDLM_ASSIGN_OR_RETURN(DocumentText document, SplitDocument(text, /*is_pdf=*/false));
-    document.has_page_numbers = false;
-    return document;
-  }
-  if (bytes.substr(0, kPdfHeaderSearchBytes).find("%PDF-") != std::string_view::npos) {
-    CODEDLM_ASSIGN_OR_RETURN(const std::string text, ExtractPdfText(path, kMaxDocumentTextBytes));
-    return SplitDocument(text, /*is_pdf=*/true);
-  }
+  if (bytes.starts_with("PK\3\4"))
+    return RunDocumentReader(DocumentFormat::kDocx, path, kMaxDocumentTextBytes);
+  if (bytes.substr(0, kPdfHeaderSearchBytes).find("%PDF-") != std::string_view::npos)
+    return RunDocumentReader(DocumentFormat::kPdf, path, kMaxDocumentTextBytes);
   // The container of Office's encrypted files, and of its formats before 2007.
   if (bytes.starts_with("\xd0\xcf\x11\xe0")) {
     return MakeDocumentError(
@@ -105,7 +76,7 @@ Result<DocumentText> ExtractDocument(const std::filesystem::path& path, std::str
     return MakeDocumentError(
         fmt::format("it is damaged: its content is not that of a {} file", extension));
   CODEDLM_ASSIGN_OR_RETURN(const std::string text, DecodeTextFile(bytes, encoding));
-  CODEDLM_ASSIGN_OR_RETURN(DocumentText document, SplitDocument(text, /*is_pdf=*/false));
+  CODEDLM_ASSIGN_OR_RETURN(DocumentText document, SplitDocument(text));
   if ((extension == ".csv" || extension == ".tsv") && document.pages.size() == 1) {
     document.pages = SplitTable(document.pages[0]);
     document.has_page_numbers = false;

@@ -13,6 +13,8 @@ struct DocumentText {
   std::vector<std::string> pages;  // Valid UTF-8.
   // The numbers of the pages of a PDF that have no readable text, such as "2, 5-7".
   std::string unreadable_pages;
+  // Each mark in `pages` with its location, such as "[columns unclear] on pages 2, 5-7".
+  std::vector<std::string> notices;
   // False for a DOCX file, whose pages depend on the program that shows it, and for a CSV file.
   bool has_page_numbers = true;
 };

@@ -1,5 +1,4 @@
 #include "base/utf8.h"
-#include "library/docx_reader.h"
 #include "library/keywords.h"
 #include "library/library_fixture.h"
 #include "library/passage_index.h"
@@ -7,7 +6,7 @@
 namespace codedlm {
 namespace {
 
-// Takes the input as a peer's message, a question, a prompt, a DOCX file and a page.
+// Takes the input as a peer's message, a question, a prompt and a page.
 void CheckLibraryInput(const std::string& bytes) {
   static library::LibraryFixture fixture;
   static const library::PassageIndex kIndex(fixture.directory.GetPath());
@@ -20,8 +19,6 @@ void CheckLibraryInput(const std::string& bytes) {
   CODEDLM_CHECK(fixture.store.GetManifest().content.revision() == 1);
   CODEDLM_CHECK(kIndex.SearchPassages(bytes, 3).IsOk());
   CODEDLM_CHECK(kIndex.FindPromptPrefix(std::string(library::kPromptHeader) + bytes).IsOk());
-  if (const auto text = library::ExtractDocxText(bytes); text.IsOk())
-    CODEDLM_CHECK(IsValidUtf8(*text));
   const std::string page = library::NormalizeText(Utf8Decoder().DecodeBytes(bytes));
   for (const std::string& passage : library::SplitPage(page))
     CODEDLM_CHECK(IsValidUtf8(passage) && passage.size() <= library::kMaxPassageBytes);

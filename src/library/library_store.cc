@@ -53,6 +53,7 @@ proto::LibraryManifest::Document EncodeDocument(const std::string& name,
                                                 bool has_page_numbers) {
   proto::LibraryManifest::Document document;
   document.set_name(name);
+  document.set_reader_version(kReaderVersion);
   size_t text_bytes = 0;
   for (const std::string& page : pages) text_bytes += page.size();
   document.set_page_count(has_page_numbers ? pages.size() : 1 + text_bytes / kEstimatedPageBytes);

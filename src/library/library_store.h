@@ -34,6 +34,10 @@ struct Manifest {
 // other, they conflict: each may have changes that the other lacks.
 bool DescendsFrom(const Manifest& later, const Manifest& earlier);
 
+// Raise it when a fix of a reader or of the passages changes the values that a file gives. The
+// library commands then name the documents to add again.
+inline constexpr uint32_t kReaderVersion = 1;
+
 // Appends `pages`, which are valid UTF-8, to `parts` as encoded LibraryPart messages. Returns the
 // manifest's entry. Without `has_page_numbers`, its page count is an estimate from the text's size.
 proto::LibraryManifest::Document EncodeDocument(const std::string& name,

@@ -15,12 +15,21 @@ def make_stamped_scan(stamp):
     return b"(%s) Tj ET %s BT" % (stamp.encode(), IMAGE_OPERATORS)
 
 
-def make_pdf(pages):
-    """Each page is its lines of text, the operators of a text object as bytes, or SCANNED_PAGE."""
+def make_pdf_stream(content, entries=b""):
+    return b"<< /Length %d %s >>\nstream\n%s\nendstream" % (len(content), entries, content)
+
+
+def make_pdf(pages, page_entries=b"", resources=b"", catalog_entries=b"", other_objects=()):
+    """Each page is its lines of text, the operators of a text object as bytes, or SCANNED_PAGE.
+
+    /F1 is Helvetica, and /F2 is Courier. `other_objects` get the numbers after the pages' own,
+    which is 6 for the first one in a file with one page. /F3 is that first one.
+    """
     font = b"<< /Type /Font /Subtype /Type1 /BaseFont /Helvetica /Encoding /WinAnsiEncoding >>"
+    courier = font.replace(b"Helvetica", b"Courier")
     kids = " ".join(f"{4 + 2 * index} 0 R" for index in range(len(pages)))
     objects = [
-        b"<< /Type /Catalog /Pages 2 0 R >>",
+        b"<< /Type /Catalog /Pages 2 0 R %s >>" % catalog_entries,
         f"<< /Type /Pages /Kids [{kids}] /Count {len(pages)} >>".encode(),
         font,
     ]
@@ -32,10 +41,12 @@ def make_pdf(pages):
                 page = " ".join(f"({line}) Tj T*" for line in page.split("\n")).encode("cp1252")
             stream = b"BT /F1 12 Tf 14 TL 50 750 Td " + page + b" ET"
         objects.append(
-            b"<< /Type /Page /Parent 2 0 R /MediaBox [0 0 612 792] /Contents %d 0 R "
-            b"/Resources << /Font << /F1 3 0 R >> >> >>" % (len(objects) + 2)
+            b"<< /Type /Page /Parent 2 0 R /MediaBox [0 0 612 792] /Contents %d 0 R %s "
+            b"/Resources << /Font << /F1 3 0 R /F2 %s /F3 %d 0 R >> %s >> >>"
+            % (len(objects) + 2, page_entries, courier, 4 + 2 * len(pages), resources)
         )
-        objects.append(b"<< /Length %d >>\nstream\n%s\nendstream" % (len(stream), stream))
+        objects.append(make_pdf_stream(stream))
+    objects += other_objects
     content = b"%PDF-1.4\n"
     table = b"xref\n0 %d\n0000000000 65535 f \n" % (len(objects) + 1)
     for number, body in enumerate(objects, 1):

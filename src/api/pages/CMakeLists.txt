@@ -23,11 +23,31 @@ foreach(script IN LISTS scripts)
   embed_asset(/assets/${script} ${script} text/javascript)
 endforeach()
 
+# Reads the installed `file` into `content`. A change of the file configures the build again.
+macro(read_installed_script file)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
+  file(READ ${file} content)
+endmacro()
+
+read_installed_script(/usr/share/javascript/sax/sax.js)
+file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/sax.js "const exports = {};\n${content}\nexport default exports;\n")
+embed_asset(/assets/sax.js ${CMAKE_CURRENT_BINARY_DIR}/sax.js text/javascript)
+
+# pdf_hooks.js needs the modules of the worker's bundle.
+set(pdf_directory ${CMAKE_CURRENT_BINARY_DIR})
+read_installed_script(/usr/share/javascript/pdf/build/pdf.js)
+file(WRITE ${pdf_directory}/pdf.js "${content}")
+read_installed_script(/usr/share/javascript/pdf/build/pdf.worker.js)
+string(REPLACE "var __webpack_module_cache__ =" "var __webpack_module_cache__ = globalThis.pdfjsWorkerModules ="
+       patched_content "${content}")
+if(patched_content STREQUAL content OR NOT content MATCHES "pdfjsVersion = '2\\.14\\.")
+  message(FATAL_ERROR "pdf_hooks.js needs version 2.14 of libjs-pdf")
+endif()
+file(WRITE ${pdf_directory}/pdf.worker.js "${patched_content}")
+
 # A page takes PDF.js from any coordinator, and the browser checks it against these digests.
-set(pdf_directory /usr/share/javascript/pdf/build)
 set(pdf_scripts pdf.js pdf.worker.js)
 foreach(script IN LISTS pdf_scripts)
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${pdf_directory}/${script})
   execute_process(COMMAND openssl dgst -sha256 -binary ${pdf_directory}/${script}
                   COMMAND openssl base64 -A
                   OUTPUT_VARIABLE digest OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)

@@ -4,7 +4,7 @@
 //
 // A turn has:
 //   question, answer, reasoning   the text so far
-//   attachments                   if any: each file's `name`, `text`, `tokenCount` and `unreadablePages`
+//   attachments                   if any: each file's `name`, `text`, `tokenCount`, `unreadablePages` and `notices`
 //   library                       if it is used: null until the search, and then its `passages` and `promptPrefix`
 //   requests                      the request that began the answer, and one for each continuation
 //   outcome                       null, "stop", "length" or "incomplete"

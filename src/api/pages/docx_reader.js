@@ -1,15 +1,13 @@
 // Extracts the text of a DOCX file as Word shows it with all changes accepted. A table's row is one
-// line, with " | " between its cells. library/docx_reader.cc has the same rules.
+// line, with " | " between its cells. The chat page and `codedlm library add` both run it.
 
-import {FILE_ERRORS, FileError} from "./file_error.js";
+import {DocumentError, convertSymbolCode, markUnreadable} from "./document_text.js";
+import {parseXml} from "./xml_parser.js";
 import {ZipArchive} from "./zip_reader.js";
 
 // Deleted text, properties, and the second copy of a text box.
 const SKIPPED_ELEMENTS = new Set(["del", "moveFrom", "pPr", "rPr", "Fallback"]);
 const CHARACTER_ELEMENTS = {tab: "\t", ptab: "\t", br: "\n", cr: "\n", noBreakHyphen: "-"};
-// The characters of the font Symbol, and their codes.
-const SYMBOLS = "αβχδεφγηιϕκλµνοπθρστυϖωξψζΑΒΧΔΕΦΓΗΙϑΚΛΜΝΟΠΘΡΣΤΥςΩΞΨΖ−°±×≤≥• !#%&()+,./0123456789:;<=>?[]";
-const SYMBOL_CODES = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ-\xb0\xb1\xb4\xa3\xb3\xb7 !#%&()+,./0123456789:;<=>?[]";
 // In half points. A smaller shift only aligns text.
 const MIN_EXPONENT_POSITION = 4;
 const MAX_COLUMN_COUNT = 64;
@@ -19,7 +17,7 @@ function findChild(element, ...localNames) {
 }
 
 function getAttribute(element, name) {
-  return element?.getAttributeNS(element.namespaceURI, name);
+  return element?.attributes[name];
 }
 
 function formatChildren(element) {
@@ -31,14 +29,14 @@ function hasProperty(run, name) {
   return Boolean(property) && !["0", "false"].includes(getAttribute(property, "val"));
 }
 
-function convertSymbolCode(code) {
-  return SYMBOLS[SYMBOL_CODES.indexOf(String.fromCharCode(code & 0xff))] ?? "\ufffd";
+function formatSymbol(fontName, code) {
+  return convertSymbolCode(fontName, code) ?? markUnreadable("characters");
 }
 
 // A character of the font Symbol is stored as its code, or as U+F000 plus its code.
-function formatText({textContent, parentElement}) {
-  if (getAttribute(findChild(parentElement, "rPr", "rFonts"), "ascii") !== "Symbol") return textContent;
-  return textContent.replace(/[ -~\uf000-\uf0ff]/g, (character) => convertSymbolCode(character.charCodeAt(0)));
+function formatText({text, parentElement}) {
+  if (getAttribute(findChild(parentElement, "rPr", "rFonts"), "ascii") !== "Symbol") return text;
+  return text.replace(/[ -~\uf000-\uf0ff]/g, (character) => formatSymbol("Symbol", character.charCodeAt(0)));
 }
 
 // Until the paragraph is complete, characters that XML lacks enclose raised and struck text.
@@ -83,7 +81,7 @@ const FORMATTERS = {
   p: formatParagraph,
   tc: formatCell,
   tr: formatRow,
-  sym: (symbol) => (getAttribute(symbol, "font") === "Symbol" ? convertSymbolCode(parseInt(getAttribute(symbol, "char"), 16)) : "\ufffd"),
+  sym: (symbol) => formatSymbol(getAttribute(symbol, "font"), parseInt(getAttribute(symbol, "char"), 16)),
   // The parts of an equation.
   num: (numerator) => `(${formatChildren(numerator)})/`,
   den: (denominator) => `(${formatChildren(denominator)})`,
@@ -108,22 +106,20 @@ function formatElement(element) {
 }
 
 async function readPart(archive, name) {
-  const xml = new DOMParser().parseFromString(await archive.readText(name), "application/xml");
-  if (xml.querySelector("parsererror")) throw FILE_ERRORS.damaged();
-  return formatElement(xml.documentElement);
+  return formatElement(parseXml(await archive.readText(name)));
 }
 
 export async function readDocx(bytes) {
   try {
     const archive = new ZipArchive(bytes);
     const listParts = (kind) => archive.listNames().filter((name) => new RegExp(`^word/${kind}\\d*\\.xml$`).test(name)).sort();
-    if (listParts("document").length === 0) throw FILE_ERRORS.unsupported();
+    if (listParts("document").length === 0) throw new DocumentError("unsupported");
     const texts = new Set();
     for (const name of ["header", "document", "footnotes", "endnotes", "footer"].flatMap(listParts)) {
       texts.add(await readPart(archive, name));
     }
-    return {text: [...texts].join("\n")};
+    return [...texts].join("\n");
   } catch (error) {
-    throw error instanceof FileError ? error : FILE_ERRORS.damaged();
+    throw error instanceof DocumentError ? error : new DocumentError("damaged");
   }
 }

@@ -1,7 +1,9 @@
 // Turns a file into text, in the browser. Its content decides the format, and its name does not.
 
+import {DocumentError, listNotices} from "./document_text.js";
 import {readDocx} from "./docx_reader.js";
 import {FILE_ERRORS, FileError, MAX_TEXT_LENGTH} from "./file_error.js";
+import {loadPdfLibrary} from "./pdf_loader.js";
 import {readPdf} from "./pdf_reader.js";
 import {translate} from "./translator.js";
 
@@ -42,23 +44,37 @@ function normalizeText(text) {
   return trimmedLines.join("\n").replace(/\n{3,}/g, "\n\n").replace(/^\n+|\n+$/g, "");
 }
 
+async function readPdfFile(bytes, origins) {
+  await loadPdfLibrary(origins);
+  const pages = await readPdf(bytes, MAX_TEXT_LENGTH);
+  const text = pages.map((pageText, index) => `[Page ${index + 1}]\n${pageText ?? "(no readable text)"}\n\n`).join("");
+  return {text, ...listNotices(pages, true)};
+}
+
+async function readDocxFile(bytes) {
+  const text = await readDocx(bytes);
+  return {text, notices: listNotices([text], false).notices};
+}
+
 function selectReader(file, bytes, start) {
-  if (start.includes("%PDF-")) return readPdf;
-  if (start.startsWith("PK\x03\x04")) return readDocx;
+  if (start.includes("%PDF-")) return readPdfFile;
+  if (start.startsWith("PK\x03\x04")) return readDocxFile;
   if (start.startsWith(COMPOUND_FILE_SIGNATURE)) {
     const isEncrypted = new TextDecoder("utf-16le").decode(bytes).includes("EncryptedPackage");
     throw isEncrypted ? FILE_ERRORS.encrypted() : FILE_ERRORS.unsupported();
   }
   if (/\.(pdf|docx)$/i.test(file.name)) throw FILE_ERRORS.damaged();
-  return () => readPlainText(bytes, start);
+  return async () => readPlainText(bytes, start);
 }
 
-// Returns `text` and, for a PDF, `unreadablePages`. `origins` are the coordinators'.
+// Returns `text` and, for a PDF or DOCX file, the results of listNotices. `origins` are the coordinators'.
 export async function readFile(file, origins) {
   if (file.size > MAX_FILE_MEGABYTES * 1e6) throw new FileError(translate`The file is larger than ${MAX_FILE_MEGABYTES} MB.`);
   const bytes = new Uint8Array(await file.arrayBuffer());
   const start = String.fromCharCode(...bytes.subarray(0, 1024));
-  const content = await selectReader(file, bytes, start)(bytes, origins);
+  const content = await selectReader(file, bytes, start)(bytes, origins).catch((error) => {
+    throw error instanceof DocumentError ? FILE_ERRORS[error.reason]() : error;
+  });
   const text = normalizeText(content.text);
   if (!text) throw new FileError(translate`The file has no text.`);
   if (text.length > MAX_TEXT_LENGTH) throw FILE_ERRORS.tooLong();

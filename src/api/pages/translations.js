@@ -144,6 +144,14 @@ export const TRANSLATIONS = {
     "{} (omitidas, sem texto legível: páginas {})",
     "{} (omises, sans texte lisible : pages {})",
   ],
+  "{} (not read exactly, so check the original: {})": [
+    "{} (no se leyó con exactitud; revise el original: {})",
+    "{} (não foi lido com exatidão; confira o original: {})",
+    "{} (lecture inexacte, vérifiez l'original : {})",
+  ],
+  "{} on page {}": ["{} en la página {}", "{} na página {}", "{} à la page {}"],
+  "{} on pages {}": ["{} en las páginas {}", "{} nas páginas {}", "{} aux pages {}"],
+  "{} near {}": ["{} cerca de {}", "{} perto de {}", "{} près de {}"],
   "The model was given these passages of the library:": [
     "El modelo recibió estos pasajes de la biblioteca:",
     "O modelo recebeu estes trechos da biblioteca:",

@@ -58,8 +58,15 @@ function createSourceElement(title, text) {
   );
 }
 
-export function describeAttachment({name, unreadablePages}) {
-  return unreadablePages ? translate`${name} (left out, without readable text: pages ${unreadablePages})` : name;
+function describeNotice({mark, pages, excerpts}) {
+  if (!pages) return translate`${mark} near ${excerpts}`;
+  return /[,-]/.test(pages) ? translate`${mark} on pages ${pages}` : translate`${mark} on page ${pages}`;
+}
+
+export function describeAttachment({name, unreadablePages, notices = []}) {
+  const description = unreadablePages ? translate`${name} (left out, without readable text: pages ${unreadablePages})` : name;
+  const locations = notices.map(describeNotice).join("; ");
+  return locations ? translate`${description} (not read exactly, so check the original: ${locations})` : description;
 }
 
 function listPassageElements({passages, isDropped}) {

@@ -1,6 +1,6 @@
-// Reads members of a ZIP archive. The browser decompresses them and checks their CRC.
+// Reads members of a ZIP archive. DecompressionStream decompresses them and checks their CRC.
 
-import {FILE_ERRORS} from "./file_error.js";
+import {DocumentError} from "./document_text.js";
 
 const MAX_MEMBER_BYTES = 50e6;
 const END_RECORD_SIGNATURE = 0x06054b50;
@@ -34,7 +34,7 @@ export class ZipArchive {
 
   async readText(name) {
     const header = this.#headerOffsets.get(name);
-    if (this.#readUint16(header + 8) & 1) throw FILE_ERRORS.encrypted();
+    if (this.#readUint16(header + 8) & 1) throw new DocumentError("encrypted");
     const local = this.#readUint32(header + 42);
     const start = local + LOCAL_HEADER_SIZE + this.#readUint16(local + 26) + this.#readUint16(local + 28);
     const data = this.#bytes.subarray(start, start + this.#readUint32(header + 20));
@@ -44,7 +44,7 @@ export class ZipArchive {
     const reader = new Blob([GZIP_HEADER, data, ...trailer]).stream().pipeThrough(new DecompressionStream("gzip")).getReader();
     const chunks = [];
     for (let size = 0, result; !(result = await reader.read()).done; chunks.push(result.value)) {
-      if ((size += result.value.length) > MAX_MEMBER_BYTES) throw FILE_ERRORS.tooLong();
+      if ((size += result.value.length) > MAX_MEMBER_BYTES) throw new DocumentError("tooLong", `${name} has over ${MAX_MEMBER_BYTES} bytes`);
     }
     return new Blob(chunks).text();
   }

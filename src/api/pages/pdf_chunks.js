@@ -1,0 +1,202 @@
+// Joins upright glyphs that follow each other in the content and on the page into chunks, which never span two cells.
+// A chunk is a box with `glyphs`, `baseline`, `size`, `order`, and the `spaceCount` before it.
+
+import {formatRuns, groupAdjacent, markUnreadable} from "./document_text.js";
+import {getCenter, getHeight, getWidth, uniteBoxes} from "./pdf_geometry.js";
+
+// These distances are in font sizes.
+export const MIN_SPACE_WIDTH = 0.12;
+export const MAX_SPACE_WIDTH = 0.9;
+export const MAX_DIGIT_GAP = 0.5;
+export const MAX_KERNING = 0.3;
+const MAX_SPACE_STRETCH = 0.1;
+const MAX_SCRIPT_OFFSET = 0.7;
+const MIN_SUPERSCRIPT_RISE = 0.15;
+const MIN_SUBSCRIPT_DROP = 0.08;
+const MAX_TRACKING = 0.5;
+// Of two font sizes.
+const MAX_SCRIPT_SIZE_RATIO = 0.85;
+const MIN_SCRIPT_SIZE_RATIO = 0.4;
+// TeX prints an accent as a glyph of its own, before its letter.
+const COMBINING_ACCENTS = {"´": "\u0301", "`": "\u0300", "ˆ": "\u0302", "˜": "\u0303", "¨": "\u0308", "¸": "\u0327", "˚": "\u030a", "ˇ": "\u030c"};
+
+const isBlank = ({text}) => !text.trim();
+const measureGap = (a, b) => b.left - a.right - a.letterSpacing;
+
+export function separatesDigits(a, b) {
+  return /\d$/.test(a.text) && /^[-−+]?\d/.test(b.text);
+}
+
+export function hasRuleBetween(a, b, ruleIndex) {
+  const [[left, y], [right]] = [a, b].map(getCenter);
+  const isVertical = (rule) => getHeight(rule) >= 0.8 * Math.min(a.size, b.size) && getHeight(rule) > getWidth(rule);
+  return left < right && ruleIndex.findBoxes({left, right, top: y, bottom: y}).some(isVertical);
+}
+
+// Spaced-out text has one gap between all its glyphs, spaces included. Without spaces, gaps are what separates words.
+function detectTracking(glyphs) {
+  if (!glyphs.some(isBlank)) return;
+  for (const run of groupAdjacent(glyphs, ({objectIndex, baseline}) => `${objectIndex} ${baseline.toFixed(1)}`)) {
+    const gaps = run.slice(1).map((glyph, index) => glyph.left - run[index].right).sort((a, b) => a - b);
+    const tracking = gaps[gaps.length >> 1];
+    const isTracked = gaps[0] > 0.3 * tracking && tracking > 0.05 * run[0].size && tracking < MAX_TRACKING * run[0].size;
+    if (isTracked) for (const glyph of run) glyph.letterSpacing = tracking;
+  }
+}
+
+function combineAccents(glyphs) {
+  return glyphs.filter((accent, index) => {
+    const mark = COMBINING_ACCENTS[accent.text];
+    const isBelow = (glyph) => /^\p{L}$/u.test(glyph?.text) && Math.abs(getCenter(glyph)[0] - getCenter(accent)[0]) < 0.25 * accent.size;
+    const letter = mark && [glyphs[index + 1], glyphs[index - 1]].find(isBelow);
+    if (letter) letter.text = (letter.text.replace("ı", "i") + mark).normalize();
+    return !letter;
+  });
+}
+
+// Returns "" or " " if `glyph` continues `chunk` after `spaces`, and otherwise null.
+function findSeparator(chunk, spaces, glyph, ruleIndex) {
+  const last = chunk.glyphs.at(-1);
+  const size = Math.max(chunk.size, glyph.size);
+  const sizeRatio = Math.min(chunk.size, glyph.size) / size;
+  const offset = Math.abs(glyph.baseline - chunk.baseline) / size;
+  const gap = measureGap(last, glyph) / size;
+  if (offset > MAX_SCRIPT_OFFSET || sizeRatio < MIN_SCRIPT_SIZE_RATIO) return null;
+  // A subscript and a superscript may share their position.
+  if (gap < (Math.abs(glyph.baseline - last.baseline) > 0.3 * size && glyph.size < size ? -2 : -MAX_KERNING)) return null;
+  if (gap > 0.02 && hasRuleBetween(last, glyph, ruleIndex)) return null;
+  // A space can lie behind the text that follows it.
+  if (gap < MIN_SPACE_WIDTH) return spaces.length > 0 && gap > 0.05 ? " " : "";
+  if (offset > 0.3 && sizeRatio > MAX_SCRIPT_SIZE_RATIO) return null;
+  const isOneString = glyph.operatorIndex === last.operatorIndex;
+  if (spaces.length === 0) return isOneString && gap < (separatesDigits(last, glyph) ? MAX_DIGIT_GAP : MAX_SPACE_WIDTH) ? " " : null;
+  // Justification widens a space, and so does the padding after a cell that ends with one.
+  const isStretched = measureGap(spaces.at(-1), glyph) > MAX_SPACE_STRETCH * size;
+  const trackedGap = gap - spaces[0].letterSpacing / size;
+  return trackedGap < MAX_SPACE_WIDTH && (glyph.objectIndex === last.objectIndex || !isStretched) ? " " : null;
+}
+
+// Appends the glyphs of `part` to `chunk`. The largest font gives the baseline.
+export function appendChunk(chunk, part, separator) {
+  if (separator) chunk.glyphs.push({text: separator, isSeparator: true});
+  chunk.glyphs.push(...part.glyphs);
+  Object.assign(chunk, uniteBoxes([chunk, part]), {order: Math.min(chunk.order, part.order)});
+  if (part.size * MAX_SCRIPT_SIZE_RATIO > chunk.size) Object.assign(chunk, {size: part.size, baseline: part.baseline});
+}
+
+export function createChunk(glyph, spaceCount = 0) {
+  const {left, top, right, bottom, baseline, size, order, annotationId} = glyph;
+  return {left, top, right, bottom, baseline, size, order, spaceCount, isOverlay: Boolean(annotationId), glyphs: [glyph]};
+}
+
+// Returns the parts of `chunk`. Each of `indexes` is that of a glyph that starts a cell.
+export function splitChunk(chunk, indexes) {
+  return [0, ...indexes].map((start, position) => {
+    const [first, ...others] = chunk.glyphs.slice(start, indexes[position]);
+    const part = {...createChunk(first, start === 0 ? chunk.spaceCount : 0), startsCell: start > 0};
+    for (const glyph of others) glyph.isSeparator ? part.glyphs.push(glyph) : appendChunk(part, createChunk(glyph), "");
+    return part;
+  });
+}
+
+// Replaces a fraction's numerator and denominator, which are centered on their bar, with one glyph at the
+// baseline of the text beside them.
+function joinFractions(glyphs, rules) {
+  const result = [...glyphs];
+  for (const bar of rules.filter((rule) => getWidth(rule) > getHeight(rule) && getWidth(rule) < 200)) {
+    const isNear = (glyph) => glyph.left >= bar.left - 1 && glyph.right <= bar.right + 1 && Math.abs(getCenter(glyph)[1] - bar.top) < 1.1 * glyph.size;
+    const start = result.findIndex(isNear);
+    let end = start;
+    while (end >= 0 && end < result.length && isNear(result[end])) ++end;
+    const parts = groupAdjacent(result.slice(start, end), (glyph) => getCenter(glyph)[1] < bar.top);
+    if (parts.length !== 2 || parts[0][0].baseline > bar.top) continue;
+    const boxes = parts.map(uniteBoxes);
+    const isCentered = boxes.every((box) => Math.abs(getCenter(box)[0] - getCenter(bar)[0]) < 1.5) && getWidth(bar) < Math.max(...boxes.map(getWidth)) + 4;
+    const isBeside = (glyph) => glyph && Math.abs(getCenter(glyph)[1] - bar.top) < 0.25 * glyph.size && (glyph.right <= bar.left + 1 || glyph.left >= bar.right - 1);
+    const neighbor = [result[start - 1], result[end]].find(isBeside);
+    if (!isCentered || !neighbor) continue;
+    const [numerator, denominator] = parts.map((part) => buildChunks(part, {findBoxes: () => []}).map(formatChunk).join(" "));
+    const isSimple = /^\d+$/.test(numerator) && /^\d+$/.test(denominator);
+    const text = (/\d$/.test(result[start - 1]?.text) && neighbor === result[start - 1] ? " " : "") + (isSimple ? `${numerator}/${denominator}` : `(${numerator})/(${denominator})`);
+    result.splice(start, end - start, {...neighbor, left: bar.left - 1, right: bar.right + 1, text, order: parts[0][0].order, isStruck: false});
+  }
+  return result;
+}
+
+function buildChunks(glyphs, ruleIndex) {
+  const chunks = [];
+  let spaces = [];
+  for (const glyph of glyphs) {
+    if (isBlank(glyph)) {
+      spaces.push(glyph);
+      continue;
+    }
+    const separator = chunks.length > 0 ? findSeparator(chunks.at(-1), spaces, glyph, ruleIndex) : null;
+    if (separator === null) chunks.push(createChunk(glyph, spaces.length));
+    else appendChunk(chunks.at(-1), createChunk(glyph), separator);
+    spaces = [];
+  }
+  return chunks;
+}
+
+// `glyphs` are in the order of the content. Underscores in a row are the blank of a form, and may lie under its value.
+export function listChunks(glyphs, rules, ruleIndex) {
+  const isBlankLine = (index) => [-2, -1, 0].some((start) => [0, 1, 2].every((offset) => glyphs[index + start + offset]?.text === "_"));
+  const printedGlyphs = combineAccents(glyphs.filter((glyph, index) => /[^\u200b\u200c\u200d\ufeff]/.test(glyph.text) && !isBlankLine(index)));
+  detectTracking(printedGlyphs);
+  return buildChunks(joinFractions(printedGlyphs, rules), ruleIndex);
+}
+
+// A smaller digit after a digit is set apart even on the same baseline.
+function findScript(glyph, previousRun, {baseline, size}) {
+  const rise = (baseline - glyph.baseline) / size;
+  const isSmaller = glyph.size < MAX_SCRIPT_SIZE_RATIO * size;
+  if (rise > MIN_SUPERSCRIPT_RISE) return "super";
+  if (rise < -(isSmaller ? MIN_SUBSCRIPT_DROP : MIN_SUPERSCRIPT_RISE)) return "sub";
+  const followsNumber = previousRun && (previousRun.script === "sub" || /\d$/.test(previousRun.text)) && previousRun.glyphSize !== undefined;
+  const continuesScript = previousRun?.script === "sub" || glyph.size < MAX_SCRIPT_SIZE_RATIO * previousRun?.glyphSize;
+  return isSmaller && /^\d/.test(glyph.text) && followsNumber && continuesScript ? "sub" : undefined;
+}
+
+// Returns the chunk's runs for formatRuns.
+export function listRuns(chunk) {
+  const runs = [];
+  const fullSizeGlyph = chunk.glyphs.find((glyph) => glyph.size >= MAX_SCRIPT_SIZE_RATIO * chunk.size && glyph.baseline > chunk.baseline + 0.2 * chunk.size);
+  // A chunk may start with raised text of the full size.
+  const isStartRaised = fullSizeGlyph && chunk.glyphs.filter(({baseline}) => baseline > chunk.baseline + 0.2 * chunk.size).length > chunk.glyphs.length / 2;
+  const reference = isStartRaised ? fullSizeGlyph : chunk;
+  chunk.glyphs.forEach((glyph, index) => {
+    const previousRun = runs.at(-1);
+    if (glyph.isSeparator) return runs.push({text: glyph.text, isStruck: previousRun.isStruck && chunk.glyphs[index + 1].isStruck});
+    const script = findScript(glyph, previousRun, reference);
+    const growsWithinNumber = !script && previousRun?.glyphSize < MAX_SCRIPT_SIZE_RATIO * glyph.size && !previousRun.script && separatesDigits(previousRun, glyph);
+    if (growsWithinNumber) runs.push({text: "; ", isStruck: glyph.isStruck});
+    if (glyph.mayStartCell) runs.push({text: markUnreadable("digits that may be in two cells")});
+    runs.push({text: glyph.text, script, isStruck: glyph.isStruck, glyphSize: glyph.size, glyph});
+  });
+  return runs;
+}
+
+export function formatChunk(chunk) {
+  const text = formatRuns(listRuns(chunk)).replace(/\u00ad/g, "-").replace(/[ﬀ-ﬆ]/g, (ligature) => ligature.normalize("NFKC"));
+  return text.replace(/\ufffd([\s\ufffd]*\ufffd)?/g, markUnreadable("characters"));
+}
+
+// Replaces a raised mark with "[footnote N]" where a note of the page starts with the same mark. After "10" or a
+// unit of length it stays an exponent.
+export function labelFootnotes(chunks) {
+  const marks = chunks.flatMap((chunk) => {
+    const groups = groupAdjacent(listRuns(chunk), ({script}) => script);
+    return groups.flatMap((runs, index) => {
+      const before = groups[index - 1]?.map(({text}) => text).join("") ?? "";
+      const isMark = runs[0].script === "super" && !/(^|[^\d.,])10$|(^|\P{L})([kcdm]?m|ft|in)$/u.test(before);
+      return isMark ? [{runs, chunk, label: runs.map(({text}) => text).join(""), startsNote: index === 0}] : [];
+    });
+  });
+  const isPaired = (mark) => marks.some((other) => other.label === mark.label && other.startsNote !== mark.startsNote);
+  for (const {runs, chunk, label, startsNote} of marks.filter((mark) => /^(\d{1,3}|[a-z])$/.test(mark.label) && isPaired(mark))) {
+    const next = chunk.glyphs[chunk.glyphs.indexOf(runs.at(-1).glyph) + 1];
+    const text = `[footnote ${label}]${startsNote && next && !next.isSeparator ? " " : ""}`;
+    runs.forEach(({glyph}, index) => Object.assign(glyph, {text: index === 0 ? text : "", baseline: chunk.baseline, size: chunk.size}));
+  }
+}

@@ -1,0 +1,161 @@
+// Finds the tables among rows without a grid of rules, and each cell's column. A PDF has no empty cells, so they are
+// restored from the positions, and a row whose columns are uncertain is marked.
+// A table has its `columns`, each with `left` and `right`, and its `rows`, each with `texts` and an optional `mark`.
+
+import {COLUMNS_UNCLEAR, ROWS_UNCLEAR} from "./document_text.js";
+import {clusterHorizontally, overlapsHorizontally} from "./pdf_geometry.js";
+import {formatCells, isValue} from "./pdf_rows.js";
+
+// These distances are in font sizes.
+const MAX_CLOSE_ROW_DISTANCE = 3;
+const MAX_ROW_DISTANCE = 10;
+// Of a distance between rows to the usual one.
+const MAX_ROW_DISTANCE_RATIO = 1.45;
+const MAX_HEADING_LENGTH = 40;
+const DOT_LEADER = /\.{5}|(\. ){3}\./;
+
+const listOverlapping = (cell, others) => others.filter((other) => overlapsHorizontally(cell, other));
+const listTexts = ({cells}) => cells.map(({fragments}) => fragments[0].text);
+
+// A header has no values, except for years.
+export function isHeader(texts) {
+  return !texts.slice(1).some((text) => isValue({text}) && !/^(19|20)\d\d$/.test(text));
+}
+
+function measureDistance(above, below) {
+  return (below.lines[0].baseline - above.lines.at(-1).baseline) / below.lines[0].size;
+}
+
+function spansColumns(cell, rows) {
+  return rows.some(({cells}) => listOverlapping(cell, cells).length > 1);
+}
+
+// Whether each cell of `row` lies in exactly one of the columns of `rows`.
+function isAligned(row, rows) {
+  const fitsColumn = (cell) => !spansColumns(cell, rows) && rows.some(({cells}) => listOverlapping(cell, cells).length > 0);
+  return row.cells.every(fitsColumn) && !rows.some(({cells}) => cells.some((cell) => spansColumns(cell, [row])));
+}
+
+// A single cell to the right of the first column is a row with empty cells.
+function extendsTable(rows, row) {
+  const distance = measureDistance(rows.at(-1), row);
+  if (distance > MAX_ROW_DISTANCE || listTexts(row).some((text) => DOT_LEADER.test(text))) return false;
+  if (row.cells.length > 1) return true;
+  const [cell] = row.cells;
+  const usualDistance = rows.length > 1 ? MAX_ROW_DISTANCE_RATIO * measureDistance(rows.at(-2), rows.at(-1)) : MAX_CLOSE_ROW_DISTANCE;
+  return distance < usualDistance && isAligned(row, rows) && rows.every(({cells}) => cell.left > cells[0].right || cells[0].left > rows[0].cells[0].right);
+}
+
+// Splits adjacent rows at an unusual distance, if a header or other columns follow it.
+function splitTables(rows) {
+  const distances = rows.slice(1).map((row, index) => measureDistance(rows[index], row));
+  const tables = [[rows[0]]];
+  distances.forEach((distance, index) => {
+    const neighbors = [distances[index - 1], distances[index + 1]].filter(Boolean);
+    const [above, row] = [tables.at(-1), rows[index + 1]];
+    const isUnusual = distance > MAX_ROW_DISTANCE_RATIO * (neighbors.length > 0 ? Math.min(...neighbors) : MAX_CLOSE_ROW_DISTANCE);
+    const hasConflict = above.some(({cells}) => cells.some((cell) => spansColumns(cell, [row]))) || row.cells.some((cell) => spansColumns(cell, above));
+    const followsHeader = above.length === 1 && isHeader(listTexts(above[0])) && !isHeader(listTexts(row));
+    const startsTable = hasConflict || (!followsHeader && (isHeader(listTexts(row)) || !isAligned(row, above)));
+    if (isUnusual && startsTable) tables.push([]);
+    tables.at(-1).push(row);
+  });
+  return tables;
+}
+
+function measureColumns(rows) {
+  return clusterHorizontally(rows.flatMap(({cells}) => cells.filter((cell) => !spansColumns(cell, rows))));
+}
+
+// A centered heading need not overlap the values of its column. Returns the columns of `body`, each widened to its
+// heading, if the headings lie in their order. The first column may lack one.
+function matchHeader({cells}, body) {
+  const columns = measureColumns(body);
+  const offset = columns.length - cells.length;
+  if (offset < 0 || offset > 1) return undefined;
+  const widenedColumns = columns.map((column, index) => {
+    const {left, right} = cells[index - offset] ?? column;
+    return {left: Math.min(left, column.left), right: Math.max(right, column.right)};
+  });
+  return clusterHorizontally(widenedColumns).length === columns.length ? widenedColumns : undefined;
+}
+
+// Returns the `columns`, without any that may be a part of its neighbor: one that has no heading, and no row in
+// common with that neighbor.
+function findColumns(rows) {
+  const columns = measureColumns(rows);
+  const leadingRows = rows.slice(0, Math.max(rows.findIndex((row) => !isHeader(listTexts(row))), 1));
+  const header = leadingRows.reduce((best, row) => (row.cells.length > best.cells.length ? row : best));
+  const hasCell = ({cells}, column) => listOverlapping(column, cells).length > 0;
+  const isDoubtful = (column, index) => index > 0 && !leadingRows.some((row) => hasCell(row, column)) &&
+    [columns[index - 1], columns[index + 1]].some((other) => other && !rows.some((row) => hasCell(row, column) && hasCell(row, other)));
+  const hasOnlyHeading = (column) => rows.every((row) => leadingRows.includes(row) || !hasCell(row, column));
+  const hasCenteredCorner = columns.length > 2 && !hasCell(header, columns[0]) && hasOnlyHeading(columns[1]) && columns[1].left + columns[1].right < columns[0].left + columns[2].left;
+  if (hasCenteredCorner) columns.splice(0, 2, {left: columns[0].left, right: columns[1].right});
+  if (!columns.some(isDoubtful)) return columns;
+  const matchedColumns = isHeader(listTexts(header)) && matchHeader(header, rows.slice(leadingRows.length));
+  return matchedColumns || columns.filter((column, index) => !isDoubtful(column, index));
+}
+
+// Returns the column of each cell, or null if one is uncertain. A heading may span columns that have `lowerHeadings`.
+function locateCells({cells}, columns, lowerHeadings) {
+  const indexes = cells.map((cell) => listOverlapping(cell, columns).map((column) => columns.indexOf(column)));
+  const isDistinct = new Set(indexes.flat()).size === indexes.flat().length;
+  const hasLowerHeading = (index) => listOverlapping(columns[index], lowerHeadings).length > 0;
+  return isDistinct && indexes.every((span) => span.length === 1 || (span.length > 1 && span.every(hasLowerHeading))) ? indexes : null;
+}
+
+// The order decides in a row with a cell for each heading, none of which is under another heading, and in a list of
+// labels with one value each.
+function isFullRow({cells}, rows, columns) {
+  const headings = rows[0].cells;
+  if (rows.some((row) => row.cells.length > cells.length) || !overlapsHorizontally(cells[0], headings[0])) return false;
+  const isLabelList = cells.length === 2 && rows.every((row) => /:$/.test(listTexts(row)[0]) || isHeader(listTexts(row)));
+  const isInOrder = cells.every((cell, index) => listOverlapping(cell, headings).every((heading) => heading === headings[index]));
+  return isLabelList || (isHeader(listTexts(rows[0])) && headings.length === cells.length && cells.length >= columns.length && isInOrder);
+}
+
+function formatRow(row, rows, columns) {
+  const {texts, isUnclear} = formatCells(row.cells.map(({fragments}) => fragments));
+  const mark = row.isUnclear || isUnclear ? ROWS_UNCLEAR : undefined;
+  const isUpperHeader = row === rows[0] && rows.length > 2 && [texts, listTexts(rows[1])].every((headings) => isHeader(headings) && headings.every(({length}) => length <= MAX_HEADING_LENGTH));
+  const indexes = locateCells(row, columns, isUpperHeader ? rows[1].cells : []);
+  if (indexes) return {texts: columns.map((_, index) => texts[indexes.findIndex((span) => span.includes(index))] ?? ""), mark};
+  return {texts, mark: isFullRow(row, rows, columns) ? mark : COLUMNS_UNCLEAR};
+}
+
+function buildTable(rows, contextRows = []) {
+  const allRows = [...contextRows, ...rows];
+  const columns = findColumns(allRows);
+  return {columns, rows: rows.map((row) => formatRow(row, allRows, columns)), sourceRows: allRows.length > 60 ? [...allRows.slice(0, 10), ...allRows.slice(-50)] : allRows};
+}
+
+// Rows without a header may continue `previous` after a subheading or a page break, and lack one of its columns.
+// If they have values but do not fit it, they are marked.
+function continueTable(rows, previous) {
+  const table = buildTable(rows);
+  if (!previous?.sourceRows || isHeader(listTexts(rows[0]))) return table;
+  const continuation = buildTable(rows, previous.sourceRows);
+  const fits = continuation.columns.length === previous.columns.length && continuation.rows.every(({mark}) => mark !== COLUMNS_UNCLEAR);
+  if (fits) return continuation;
+  if (!previous.isOpen || rows.length < 2 || table.columns.length >= previous.columns.length) return table;
+  return {...table, rows: table.rows.map((row) => ({...row, mark: COLUMNS_UNCLEAR}))};
+}
+
+// Returns a block for each table and for each other row, with its `top`. Such a row's block has its `text`.
+// `context.table` is the last table before them, if any, and is updated.
+export function listBlocks(rows, context) {
+  const groups = [];
+  for (const row of rows) {
+    const group = groups.at(-1);
+    if (group?.isTable && extendsTable(group.rows, row)) group.rows.push(row);
+    else groups.push({rows: [row], isTable: row.cells.length > 1 && !listTexts(row).some((text) => DOT_LEADER.test(text))});
+  }
+  return groups.flatMap(({rows: groupRows, isTable}) => (isTable ? splitTables(groupRows) : [groupRows]).map((tableRows) => {
+    const top = tableRows[0].lines[0].baseline;
+    if (!isTable) return {top, text: formatCells(tableRows[0].cells.map(({fragments}) => fragments)).texts.join(" ")};
+    const table = {...continueTable(tableRows, context.table), top};
+    if (table.sourceRows.length > 1) context.table = table;
+    return table;
+  }));
+}

@@ -1,0 +1,156 @@
+// Finds the tables whose cells have borders. Their rules give the rows and columns, and the merged cells.
+
+import {ROWS_UNCLEAR, groupAdjacent} from "./document_text.js";
+import {containsPoint, getCenter, getHeight, getWidth, listConnectedBoxes, uniteBoxes} from "./pdf_geometry.js";
+import {listLines} from "./pdf_lines.js";
+import {formatCells, isRowList, isValue, listRows} from "./pdf_rows.js";
+
+// These distances are in points. A double border is one border.
+const MAX_RULE_GAP = 2.5;
+const MAX_BORDER_WIDTH = 4.5;
+const MAX_SPACER_WIDTH = 9;
+const MAX_CELL_COUNT = 20_000;
+// These distances are in font sizes.
+const MAX_CELL_LINE_DISTANCE = 1.4;
+const DIGIT_WIDTH = 0.5;
+
+// A border has the range of its positions in `min` and `max`, and the `spans` that its rules cover along it.
+function listBorders(segments, limits) {
+  const borders = [];
+  for (const {position, span} of [...segments, ...limits.map((limit) => ({position: limit}))].sort((a, b) => a.position - b.position)) {
+    if (!(position - borders.at(-1)?.min <= MAX_BORDER_WIDTH)) borders.push({min: position, spans: []});
+    borders.at(-1).max = position;
+    if (span) borders.at(-1).spans.push(span);
+  }
+  for (const border of borders) border.spans.sort((a, b) => a[0] - b[0]);
+  return borders;
+}
+
+// Whether `border` is drawn all the way between the crossing borders `from` and `to`.
+function isDrawn({spans}, from, to) {
+  let end = from.max;
+  for (const span of spans) if (span[0] <= end + MAX_RULE_GAP) end = Math.max(end, span[1]);
+  return end > from.max && end >= to.min - MAX_RULE_GAP;
+}
+
+// An underline or a box in a cell is no border, because it does not reach from one border to the next.
+function selectBorders(borders, crossingBorders) {
+  const separatesCells = (border) => crossingBorders.slice(1).some((to, index) => to.min - crossingBorders[index].max > MAX_SPACER_WIDTH && isDrawn(border, crossingBorders[index], to));
+  return borders.filter((border, index) => index === 0 || index === borders.length - 1 || separatesCells(border));
+}
+
+// Returns the grid's box, and its borders in `xs` and `ys`.
+function createGrid(rules) {
+  const box = uniteBoxes(rules);
+  const listSegments = (isVertical) => rules.filter((rule) => getHeight(rule) > getWidth(rule) === isVertical).map((rule) => {
+    return {position: getCenter(rule)[isVertical ? 0 : 1], span: isVertical ? [rule.top, rule.bottom] : [rule.left, rule.right]};
+  });
+  const [xs, ys] = [listBorders(listSegments(true), [box.left, box.right]), listBorders(listSegments(false), [box.top, box.bottom])];
+  if (xs.length < 3 || xs.length * ys.length > MAX_CELL_COUNT) return {...box, xs: [], ys: []};
+  const selectedYs = selectBorders(ys, xs);
+  return {...box, xs: selectBorders(xs, selectedYs), ys: selectedYs};
+}
+
+const findInterval = (borders, position) => Math.min(Math.max(borders.findIndex(({min}) => position < min) - 1, 0), borders.length - 2);
+
+// Returns for each row and column its merged cell, which has its `rows`, `columns` and `chunks`.
+function mergeCells({xs, ys}) {
+  const cells = ys.slice(1).map(() => []);
+  cells.forEach((rowCells, row) => xs.slice(1).forEach((_, column) => {
+    if (rowCells[column]) return;
+    const cell = {rows: [row], columns: [column], chunks: []};
+    for (let next = column + 1; next < xs.length - 1 && !rowCells[next] && !isDrawn(xs[next], ys[row], ys[row + 1]); ++next) cell.columns.push(next);
+    const isOpenAbove = (next) => cell.columns.every((index) => !isDrawn(ys[next], xs[index], xs[index + 1]) && (index === column || !isDrawn(xs[index], ys[next], ys[next + 1])));
+    for (let next = row + 1; next < ys.length - 1 && isOpenAbove(next); ++next) cell.rows.push(next);
+    for (const rowIndex of cell.rows) for (const columnIndex of cell.columns) cells[rowIndex][columnIndex] = cell;
+  }));
+  return cells;
+}
+
+// Returns the lines of a merged cell that belong to its `row` and `column`. It is several cells without borders if
+// its text is spread over its columns or rows, and otherwise its text applies to all of them.
+function selectCellLines(cell, row, column, {xs, ys}) {
+  const findColumn = (fragment) => findInterval(xs, getCenter(fragment)[0]);
+  const findRow = ({baseline, size}) => findInterval(ys, baseline - 0.3 * size);
+  const rowGroups = groupAdjacent(cell.lines, findRow);
+  const areApart = (above, below) => below.baseline - above.baseline > MAX_CELL_LINE_DISTANCE * below.size || [above, below].every((line) => isValue(line.fragments[0]));
+  const hasRows = rowGroups.length > 1 && rowGroups.slice(1).every((group, index) => areApart(rowGroups[index].at(-1), group[0]));
+  const hasColumns = cell.lines.some(({fragments}) => new Set(fragments.map(findColumn)).size > 1);
+  const lines = cell.lines.filter((line) => !hasRows || findRow(line) === row);
+  // A title across the whole table is given once.
+  if (!hasColumns) return cell.columns.length === xs.length - 1 && column > 0 ? [] : lines;
+  return lines.map((line) => ({...line, fragments: line.fragments.filter((fragment) => findColumn(fragment) === column)}));
+}
+
+const listFragments = (lines) => lines.flatMap(({fragments}) => fragments);
+
+// A body without rules between its rows is one band of the grid, and is split by its lines.
+function splitBand(cells, isBody, page) {
+  const fragments = cells.flatMap((lines, column) => listFragments(lines).map((fragment) => ({...fragment, column})));
+  const lines = groupAdjacent(fragments.sort((a, b) => a.baseline - b.baseline), ({baseline}) => Math.round(baseline)).map((group) => {
+    return {baseline: group[0].baseline, size: group[0].size, fragments: group.sort((a, b) => a.left - b.left)};
+  });
+  const columnsInOrder = fragments.filter(({isOverlay}) => !isOverlay).sort((a, b) => a.order - b.order).map(({column}) => column);
+  const isPaintedByLine = columnsInOrder.some((column, index) => column < columnsInOrder[index - 1]) && new Set(fragments.map(({order}) => order)).size === fragments.length;
+  const startsRow = ({fragments: [first, second]}) => second && !/^[\p{Ll}(]/u.test(first.text);
+  const hasRows = (isPaintedByLine && (isBody || lines.filter(startsRow).length > 1)) || (isBody && lines.length > 2 && isRowList(lines));
+  if (!hasRows || lines.length < 2) return [{cells: cells.map(listFragments)}];
+  return listRows(lines, page.ruleIndex).map((row) => {
+    return {cells: cells.map((_, index) => listFragments(row.lines).filter(({column}) => column === index)), isUnclear: row.isUnclear};
+  });
+}
+
+// A word processor breaks a number that is wider than its cell. Sets `fillsCell` for a fragment of one word that
+// leaves no room for another digit.
+function detectFilledCells(cells, {xs}) {
+  const entries = cells.flatMap(({lines, columns}) => {
+    return listFragments(lines).map((fragment) => ({fragment, left: fragment.left - xs[columns[0]].max, right: xs[columns.at(-1) + 1].min - fragment.right}));
+  });
+  const padding = entries.reduce((min, {left, right}) => Math.min(min, left, right), Infinity);
+  for (const {fragment, left, right} of entries) fragment.fillsCell = !fragment.text.includes(" ") && left + right - 2 * padding < DIGIT_WIDTH * fragment.size;
+}
+
+// Returns the table, or null if the rules only frame text or other tables.
+function buildGridTable(grid, chunks, page) {
+  const cells = mergeCells(grid);
+  for (const chunk of chunks) cells[findInterval(grid.ys, getCenter(chunk)[1])][findInterval(grid.xs, getCenter(chunk)[0])].chunks.push(chunk);
+  const distinctCells = [...new Set(cells.flat())];
+  for (const cell of distinctCells) cell.lines = listLines(cell.chunks, page);
+  detectFilledCells(distinctCells, grid);
+  const bands = cells.map((rowCells, row) => rowCells.map((cell, column) => selectCellLines(cell, row, column, grid)));
+  const hasInnerColumns = (lines) => lines.filter(({fragments}) => fragments.length > 1).length > 1;
+  const innerColumnCount = (column) => bands.flatMap((band) => band[column]).filter(({fragments}) => fragments.length > 1).length;
+  const hasBorderlessColumns = grid.xs.slice(1).some((_, column) => innerColumnCount(column) > Math.max(bands.length / 2, 1));
+  if (distinctCells.filter((cell) => cell.chunks.length > 0).length < 2 || hasBorderlessColumns || bands.flat().some(hasInnerColumns)) return null;
+  const lineCounts = bands.map((band) => Math.max(...band.map(({length}) => length)));
+  const lineCount = lineCounts.reduce((sum, count) => sum + count);
+  // The space between separate borders is no column.
+  const columnIndexes = [...grid.xs.slice(1).keys()].filter((index) => grid.xs[index + 1].min - grid.xs[index].max > MAX_SPACER_WIDTH || cells.some((row) => row[index].columns.length === 1 && row[index].chunks.length > 0));
+  const isSpacerRow = (index) => grid.ys[index + 1].min - grid.ys[index].max < MAX_BORDER_WIDTH;
+  const rows = bands.flatMap((band, index) => (lineCounts[index] === 0 || isSpacerRow(index) ? [] : splitBand(columnIndexes.map((column) => band[column]), lineCounts[index] >= lineCount / 2, page)));
+  return {
+    columns: columnIndexes.map((index) => ({left: grid.xs[index].max, right: grid.xs[index + 1].min})),
+    rows: rows.map((row) => {
+      const {texts, isUnclear} = formatCells(row.cells);
+      return {texts, mark: isUnclear || row.isUnclear ? ROWS_UNCLEAR : undefined};
+    }),
+  };
+}
+
+// Returns the `tables`, each also a box with an `order`, and the `chunks` outside them. A grid within another one's
+// cell is a part of that cell.
+export function extractGrids(chunks, rules, page) {
+  const grids = listConnectedBoxes(rules, MAX_RULE_GAP).filter(({length}) => length > 2).map(createGrid).filter(({xs, ys}) => xs.length > 2 && ys.length > 1);
+  const tables = [];
+  let otherChunks = chunks;
+  for (const grid of grids.sort((a, b) => getWidth(b) * getHeight(b) - getWidth(a) * getHeight(a))) {
+    const isInside = (chunk) => containsPoint(grid, getCenter(chunk));
+    const innerChunks = otherChunks.filter(isInside);
+    const table = innerChunks.length > 1 && buildGridTable(grid, innerChunks, page);
+    if (!table) continue;
+    const {left, top, right, bottom} = grid;
+    tables.push({...table, left, top, right, bottom, order: innerChunks[0].order});
+    otherChunks = otherChunks.filter((chunk) => !isInside(chunk));
+  }
+  return {tables, chunks: otherChunks};
+}

@@ -1,0 +1,116 @@
+// Turns what a page shows into its text: lines, and tables with " | " between the cells of a row.
+
+import {createChunk, formatChunk, labelFootnotes, listChunks} from "./pdf_chunks.js";
+import {isHeader, listBlocks} from "./pdf_columns.js";
+import {BoxIndex, getCenter, getHeight, overlapsHorizontally, transformBox, transformPoint, uniteBoxes} from "./pdf_geometry.js";
+import {extractGrids} from "./pdf_grids.js";
+import {listLines, splitFlows} from "./pdf_lines.js";
+import {listRows} from "./pdf_rows.js";
+
+// The lines of a scan are not exactly horizontal.
+const ANGLE_STEP_DEGREES = 5;
+const DEFAULT_FONT_SIZE = 10;
+// A taller picture is no part of a line. In points.
+const MAX_INLINE_HEIGHT = 45;
+const MAX_HEADER_ROW_COUNT = 3;
+
+const findDirection = ({angle}) => (Math.round((angle * 180) / Math.PI / ANGLE_STEP_DEGREES) * ANGLE_STEP_DEGREES + 360) % 360;
+
+// Returns the matrix that makes text of the direction `degrees` horizontal.
+function createRotation(degrees) {
+  const [cos, sin] = [Math.cos, Math.sin].map((evaluate) => evaluate((degrees * Math.PI) / 180));
+  return [cos, -sin, sin, cos, 0, 0];
+}
+
+// Returns the `chunks` and `rules` in the coordinates of text with the direction `degrees`, and the `page` for listLines.
+function createFrame(degrees, glyphs, pageRules) {
+  const rotation = createRotation(degrees);
+  const rules = degrees % 90 === 0 ? pageRules.map((rule) => transformBox(rotation, rule)) : [];
+  const uprightGlyphs = glyphs.map((glyph) => {
+    const [left, baseline] = transformPoint(rotation, glyph.x, glyph.y);
+    return {...glyph, left, right: left + glyph.width, top: baseline - 0.66 * glyph.size, bottom: baseline, baseline};
+  });
+  const page = {ruleIndex: new BoxIndex(rules), hasSpaceGlyphs: glyphs.some(({text}) => text === " ")};
+  return {degrees, rules, page, chunks: listChunks(uprightGlyphs, rules, page.ruleIndex)};
+}
+
+// Returns a chunk for `label`, a box with a text, on the baseline of the nearest text beside it.
+function placeLabel(label, chunkIndex) {
+  const {left, right, top, bottom, text, order} = label;
+  const middle = getCenter(label)[1];
+  const measureDistance = (chunk) => Math.max(chunk.left - right, left - chunk.right, 0) + 10 * Math.abs(getCenter(chunk)[1] - middle);
+  const [neighbor] = chunkIndex.findBoxes({left: left - 400, right: right + 400, top, bottom}).sort((a, b) => measureDistance(a) - measureDistance(b));
+  const {baseline, size} = neighbor ?? {baseline: middle + 0.3 * DEFAULT_FONT_SIZE, size: DEFAULT_FONT_SIZE};
+  const glyph = {left, right, top: Math.max(top, baseline - size), bottom: Math.min(bottom, baseline), baseline, size, text, order: order ?? Infinity};
+  return {...createChunk(glyph), isLabel: true, isOverlay: true, isTall: getHeight(label) > MAX_INLINE_HEIGHT && !label.isHeading};
+}
+
+// Returns the blocks of one column of text from the top. A table with a grid, and a tall picture, share no line.
+function layOutFlow(flow, page, context) {
+  const separateBlocks = flow.filter(({table, isTall}) => table || isTall);
+  const blocks = listBlocks(listRows(listLines(flow.filter(({table, isTall}) => !table && !isTall), page), page.ruleIndex), context);
+  for (const chunk of separateBlocks) blocks.push(chunk.table ?? {top: chunk.top, text: formatChunk(chunk)});
+  return blocks.sort((a, b) => a.top - b.top);
+}
+
+function layOutFrame({chunks, rules, page}, context) {
+  labelFootnotes(chunks);
+  const grids = extractGrids(chunks, rules, page);
+  const tableChunks = grids.tables.map((table) => ({...table, table, baseline: table.top, size: DEFAULT_FONT_SIZE, glyphs: []}));
+  const flows = splitFlows([...grids.chunks, ...tableChunks].sort((a, b) => a.order - b.order || 0));
+  return flows.flatMap((flow) => layOutFlow(flow, page, context));
+}
+
+// Short turned texts within the main text are the headings of its columns or rows. Returns them as labels, or null
+// if the frame has lines of its own.
+function listTurnedHeadings({degrees, chunks, page}, textBox) {
+  const lines = listLines(chunks, page);
+  if (lines.filter(({fragments}) => fragments.length > 1).length > 1 || lines.some(({size}) => size > 2 * DEFAULT_FONT_SIZE)) return null;
+  const rotation = createRotation(-degrees);
+  const labels = lines.flatMap(({fragments}) => fragments).map((fragment) => {
+    // A slanted heading belongs to the column in which it starts.
+    const box = transformBox(rotation, degrees % 90 === 0 ? fragment : {...fragment, right: fragment.left + fragment.size});
+    return {...box, text: fragment.text, order: fragment.order, isHeading: true};
+  });
+  return labels.every((label) => overlapsHorizontally(label, textBox) && label.text.length < 50) ? labels : null;
+}
+
+// Returns the page's blocks, each with a `text`, or with the `rows` and `columns` of a table. `labels` are boxes
+// with a text. `context.table` is the last table of the previous page, if any, and is updated.
+export function layOutPage(glyphs, rules, labels, context) {
+  const glyphsByDirection = new Map([[0, []]]);
+  for (const glyph of glyphs) glyphsByDirection.get(findDirection(glyph))?.push(glyph) ?? glyphsByDirection.set(findDirection(glyph), [glyph]);
+  const groups = [...glyphsByDirection].sort((a, b) => b[1].length - a[1].length);
+  const [main, ...turnedFrames] = groups.map(([degrees, frameGlyphs]) => createFrame(degrees, frameGlyphs, rules));
+  const textBox = uniteBoxes(groups[0][1]);
+  const headings = turnedFrames.map((frame) => listTurnedHeadings(frame, textBox));
+  const chunkIndex = new BoxIndex(main.chunks);
+  const rotation = createRotation(main.degrees);
+  for (const label of [...labels, ...headings.flatMap((list) => list ?? [])]) main.chunks.push(placeLabel({...label, ...transformBox(rotation, label)}, chunkIndex));
+  return [main, ...turnedFrames.filter((_, index) => !headings[index])].flatMap((frame) => layOutFrame(frame, frame === main ? context : {}));
+}
+
+function formatRow({texts, mark}) {
+  return texts.map((text) => text.replaceAll("|", "¦")).join(" | ") + (mark ? ` ${mark}` : "");
+}
+
+const isTable = (block) => block.rows?.length > 1;
+const formatBlock = (block) => block.text ?? block.rows.map(formatRow).join("\n");
+const removeDigits = (block) => formatBlock(block).replace(/\d+/g, "");
+
+// A table that continues from the previous page, with only a running head before it, gets its header again.
+function repeatHeader(blocks, previousBlocks) {
+  const previous = previousBlocks.slice(-3).findLast(({rows}) => rows?.length > 1);
+  const runningTexts = new Set(previousBlocks.filter((block) => !isTable(block)).map(removeDigits));
+  const table = blocks.find((block) => isTable(block) || !runningTexts.has(removeDigits(block)));
+  if (!previous || table?.columns?.length !== previous.columns.length || isHeader(table.rows[0].texts)) return;
+  const headerRowCount = previous.rows.findIndex(({texts}) => !isHeader(texts));
+  const hasSameColumns = table.columns.every((column, index) => overlapsHorizontally(column, previous.columns[index]));
+  if (hasSameColumns && headerRowCount > 0 && headerRowCount <= MAX_HEADER_ROW_COUNT) table.rows.unshift(...previous.rows.slice(0, headerRowCount));
+}
+
+// Returns the text of `blocks`. An empty line separates two tables, so the first row of each is its header.
+export function formatBlocks(blocks, previousBlocks) {
+  repeatHeader(blocks, previousBlocks);
+  return blocks.map((block, index) => (block.rows && blocks[index - 1]?.rows ? "\n" : "") + formatBlock(block)).join("\n");
+}

@@ -1,0 +1,207 @@
+// Arranges chunks into the page's columns of text, and into lines. A line has a `baseline`, a `size` and its
+// `fragments` from the left. A fragment is a chunk with a `text`, and a line has several only across a table's cells.
+
+import {markUnreadable} from "./document_text.js";
+import {MAX_DIGIT_GAP, MAX_KERNING, MAX_SPACE_WIDTH, MIN_SPACE_WIDTH, appendChunk, formatChunk, hasRuleBetween, separatesDigits, splitChunk} from "./pdf_chunks.js";
+import {getCenter} from "./pdf_geometry.js";
+
+// These distances are in font sizes.
+const MAX_BASELINE_OFFSET = 0.42;
+const MAX_JUSTIFIED_SPACE_WIDTH = 2.5;
+const MAX_NUMBER_SPACE_WIDTH = 0.7;
+const MAX_ALIGNMENT_ERROR = 0.1;
+const MAX_NEIGHBOR_DISTANCE = 4;
+const MAX_TABLE_HEIGHT = 25;
+// Of a wide gap between words to the usual one beside it.
+const MAX_WORD_GAP_RATIO = 1.8;
+const MAX_NEIGHBOR_COUNT = 12; // On each side.
+// A line whose narrow gaps continue in its neighbors this often is a table's row.
+const MIN_ALIGNED_GAP_FRACTION = 0.6;
+const MAX_EDGE_ERROR_POINTS = 0.35;
+const MIN_COLUMN_LINE_COUNT = 8;
+const MIN_PROSE_LINE_LENGTH = 25;
+const BULLET = /^[•◦▪▫■●○‣∙·*►▶➢➤✓o\ufffd]$/;
+const LIST_MARKER = /^(\(?(\d{1,3}|[a-z]|[ivx]+)[.)]|\[\d+\]|\[footnote \w+\]|[-–—])$/i;
+
+const joinGlyphs = ({glyphs}) => glyphs.map(({text}) => text).join("");
+
+function groupByBaseline(chunks) {
+  const lines = [];
+  for (const chunk of [...chunks].sort((a, b) => a.baseline - b.baseline)) {
+    const line = lines.at(-1);
+    const [minSize, maxSize] = [Math.min, Math.max].map((select) => select(chunk.size, line?.size));
+    if (!(chunk.baseline - line?.baseline <= MAX_BASELINE_OFFSET * Math.min(maxSize, 1.6 * minSize))) lines.push({baseline: chunk.baseline, size: chunk.size, chunks: []});
+    lines.at(-1).chunks.push(chunk);
+    if (chunk.size > 1.1 * lines.at(-1).size) Object.assign(lines.at(-1), {baseline: chunk.baseline, size: chunk.size});
+  }
+  for (const line of lines) line.chunks.sort((a, b) => a.left - b.left);
+  return lines;
+}
+
+function isProse(lines) {
+  const countGlyphs = (chunks) => chunks.reduce((sum, {glyphs}) => sum + glyphs.length, 0);
+  const isJustified = (chunks) => chunks.slice(1).every(({spaceCount}) => spaceCount === 1) && countGlyphs(chunks) >= MIN_PROSE_LINE_LENGTH;
+  const proseLines = lines.filter(({chunks}) => isJustified(chunks) || chunks.some(({glyphs}) => glyphs.length >= MIN_PROSE_LINE_LENGTH));
+  return proseLines.length >= Math.min(0.4 * lines.length, MIN_COLUMN_LINE_COUNT);
+}
+
+// Whether the content moves from the bottom of a column of text to the top of the next at `index`. A table that is
+// painted column by column does so too, but its cells are short and share their baselines.
+function startsColumn(chunks, index, flowStart) {
+  const [previous, first] = [chunks[index - 1], chunks[index]];
+  if (previous.baseline - first.baseline < 0.5 * MIN_COLUMN_LINE_COUNT * first.size || previous.right > first.left + first.size) return false;
+  let [start, end] = [index, index];
+  while (start > flowStart && chunks[start - 1].right <= first.left + first.size && chunks[start - 1].left < first.left) --start;
+  const gutter = Math.max(...chunks.slice(start, index).map(({left}) => left));
+  while (end < chunks.length && chunks[end].left > gutter) ++end;
+  const [leftLines, rightLines] = [chunks.slice(start, index), chunks.slice(index, end)].map(groupByBaseline);
+  if (leftLines.length < MIN_COLUMN_LINE_COUNT || rightLines.length < 3) return false;
+  const hasPartner = ({baseline, size}) => leftLines.some((line) => Math.abs(line.baseline - baseline) < MAX_BASELINE_OFFSET * size);
+  return (isProse(leftLines) && isProse(rightLines)) || rightLines.filter(hasPartner).length < 0.9 * rightLines.length;
+}
+
+// Splits `chunks`, which are in the order of the content, at each start of a column of text. Overlays, such as a
+// form's values, go to the flow of the nearest chunk before them.
+export function splitFlows(chunks) {
+  const printedChunks = chunks.filter(({isOverlay}) => !isOverlay);
+  const flows = [[]];
+  printedChunks.forEach((chunk, index) => {
+    if (index > 0 && startsColumn(printedChunks, index, index - flows.at(-1).length)) flows.push([]);
+    flows.at(-1).push(chunk);
+  });
+  for (const overlay of chunks.filter(({isOverlay}) => isOverlay)) {
+    const measureDistance = (chunk) => 10 * Math.abs(chunk.baseline - overlay.baseline) + Math.abs(overlay.left - chunk.right) * (chunk.left < overlay.left ? 1 : 5);
+    const distances = flows.map((flow) => flow.reduce((min, chunk) => Math.min(min, measureDistance(chunk)), Infinity));
+    flows[distances.indexOf(Math.min(...distances))].push(overlay);
+  }
+  return flows;
+}
+
+// Returns the indexes of the glyphs that start a text object directly after another glyph. An exponent, struck-out
+// text and, in Word, a dash start one within a cell.
+function listJunctions({glyphs}) {
+  const isJunction = (a, b) => a.objectIndex < b.objectIndex && b.size > 0.95 * a.size && a.isStruck === b.isStruck && !/[-–—−.,/]/.test(a.text + b.text);
+  return [...glyphs.keys()].filter((index) => index > 0 && isJunction(glyphs[index - 1], glyphs[index]));
+}
+
+// Returns 2 if, in the rows around the line at `lineIndex`, texts both end and start at `x`, and 1 for either of these.
+// Returns 0 otherwise, or if a row has a text across `x`.
+function countColumnEdges(lines, lineIndex, x) {
+  const isAtEdge = (position) => Math.abs(position - x) < MAX_EDGE_ERROR_POINTS;
+  const hasJunction = (chunk) => listJunctions(chunk).some((index) => isAtEdge(chunk.glyphs[index].left));
+  const startsObject = (glyph, index, glyphs) => isAtEdge(glyph.left) && glyphs[index - 1]?.objectIndex !== glyph.objectIndex;
+  const isAcross = (chunk) => chunk.left < x - 1 && chunk.right > x + 1 && !chunk.glyphs.some(startsObject);
+  const chunks = [];
+  for (const step of [-1, 1]) {
+    let index = lineIndex + step;
+    for (; lines[index] && !lines[index].chunks.some(isAcross) && Math.abs(index - lineIndex) <= MAX_NEIGHBOR_COUNT; index += step) chunks.push(...lines[index].chunks);
+    if (lines[index]?.chunks.length > 1 && lines[index].chunks.some(isAcross)) return 0;
+  }
+  const isInTable = lines.slice(Math.max(lineIndex - 1, 0), lineIndex + 2).some((line) => line.chunks.length > 1);
+  return isInTable ? ["left", "right"].filter((side) => chunks.some((chunk) => isAtEdge(chunk[side]) || hasJunction(chunk))).length : 0;
+}
+
+// Without padding, a right-aligned cell touches a left-aligned one. Returns the chunks of `lines`, split there.
+function splitTouchingCells(lines) {
+  return lines.flatMap(({chunks}, lineIndex) => chunks.flatMap((chunk) => {
+    const indexes = listJunctions(chunk).filter((index) => {
+      const [before, glyph] = chunk.glyphs.slice(index - 1, index + 1);
+      const edgeCount = countColumnEdges(lines, lineIndex, glyph.left);
+      glyph.mayStartCell = edgeCount === 1 && separatesDigits(before, glyph);
+      return edgeCount === 2;
+    });
+    return indexes.length > 0 ? splitChunk(chunk, indexes) : [chunk];
+  }));
+}
+
+// Returns "none", "space", "cell", "overlap", or "narrow" for a gap that is a space unless other lines have it too.
+function classifyGap(left, right, {ruleIndex, hasSpaceGlyphs}) {
+  const [last, first] = [left.glyphs.at(-1), right.glyphs[0]];
+  const gap = (right.left - left.right) / Math.max(left.size, right.size);
+  if (right.startsCell || hasRuleBetween(last, first, ruleIndex)) return "cell";
+  if (left.isLabel || right.isLabel) return gap > MAX_SPACE_WIDTH || separatesDigits(last, first) ? "cell" : "space";
+  if (gap < -MAX_KERNING) return "overlap";
+  if (gap < MIN_SPACE_WIDTH) return "none";
+  if (right.spaceCount === 1) return gap > MAX_JUSTIFIED_SPACE_WIDTH ? "cell" : "narrow";
+  // TeX prints no spaces, not even in justified text.
+  if (!hasSpaceGlyphs && first.objectIndex === last.objectIndex) return gap > MAX_JUSTIFIED_SPACE_WIDTH ? "cell" : "narrow";
+  return gap > (separatesDigits(last, first) ? MAX_DIGIT_GAP : MAX_SPACE_WIDTH) ? "cell" : "narrow";
+}
+
+// A stretched space is as wide as a gap between cells, so the text after it must also align with another line's.
+function continuesGap(left, right, neighbor) {
+  const tolerance = MAX_ALIGNMENT_ERROR * right.size;
+  const isAligned = (chunk) => Math.abs(chunk.left - right.left) < tolerance || Math.abs(getCenter(chunk)[0] - getCenter(right)[0]) < tolerance || Math.abs(chunk.right - right.right) < tolerance;
+  if (right.spaceCount > 0 && !neighbor.chunks.some(isAligned)) return false;
+  return neighbor.chunks.slice(1).some((chunk, index) => Math.min(chunk.left, right.left) - Math.max(neighbor.chunks[index].right, left.right) > tolerance);
+}
+
+function isSeparateText(left, right) {
+  return right.spaceCount === 0 && left.glyphs.at(-1).objectIndex !== right.glyphs[0].objectIndex;
+}
+
+// Returns the median width of the spaces within `chunks` in points, or 0 if they have none.
+function measureWordGap(chunks) {
+  const widths = chunks.flatMap(({glyphs}) => glyphs.flatMap(({isSeparator}, index) => (isSeparator ? [glyphs[index + 1].left - glyphs[index - 1].right] : [])));
+  return widths.sort((a, b) => a - b)[widths.length >> 1] ?? 0;
+}
+
+function isFreeInLines(left, right, lines) {
+  const margin = MAX_ALIGNMENT_ERROR * right.size;
+  const freeLines = lines.filter(({chunks}) => chunks.every((chunk) => chunk.right < right.left - margin || chunk.left > left.right + margin));
+  return freeLines.length > MIN_ALIGNED_GAP_FRACTION * lines.length;
+}
+
+function resolveNarrowGaps({chunks, baseline, size}, gaps, neighbors, hasSpaceGlyphs) {
+  const listWithin = (distance) => neighbors.filter((line) => line.chunks.length > 1 && Math.abs(line.baseline - baseline) < distance * size);
+  const isColumnGap = (left, right) => {
+    if (isSeparateText(left, right) && isFreeInLines(left, right, listWithin(MAX_TABLE_HEIGHT))) return true;
+    return listWithin(MAX_NEIGHBOR_DISTANCE).some((line) => continuesGap(left, right, line));
+  };
+  const narrowIndexes = [...gaps.keys()].filter((index) => gaps[index] === "narrow");
+  const measureWidth = (index) => (chunks[index + 1].left - chunks[index].right) / size;
+  const measureMaxWordGap = (index) => (MAX_WORD_GAP_RATIO * measureWordGap(chunks.slice(index, index + 2))) / size;
+  const otherIndexes = narrowIndexes.filter((index) => isSeparateText(chunks[index], chunks[index + 1]) || measureWidth(index) > measureMaxWordGap(index));
+  const alignedIndexes = otherIndexes.filter((index) => isColumnGap(chunks[index], chunks[index + 1]));
+  const isRow = gaps.includes("cell") || alignedIndexes.length >= MIN_ALIGNED_GAP_FRACTION * otherIndexes.length;
+  const widths = narrowIndexes.map(measureWidth);
+  const isJustified = widths.length > 1 && Math.max(...widths) - Math.min(...widths) < MAX_ALIGNMENT_ERROR && chunks.filter((chunk) => /^\p{Ll}/u.test(joinGlyphs(chunk))).length > 1;
+  for (const index of narrowIndexes) {
+    const [left, right] = chunks.slice(index, index + 2);
+    const isSpace = hasSpaceGlyphs && isSeparateText(left, right) ? false : isJustified || measureWidth(index) < Math.max(MAX_NUMBER_SPACE_WIDTH, measureMaxWordGap(index));
+    const separatesNumbers = separatesDigits(left.glyphs.at(-1), right.glyphs[0]) && !isSpace;
+    gaps[index] = separatesNumbers || (isRow && alignedIndexes.includes(index)) ? "cell" : "space";
+  }
+}
+
+// A dash before a number would be its sign, so it stays a cell.
+function joinListMarker(fragments) {
+  const [marker, item] = fragments;
+  const text = joinGlyphs(marker);
+  if (item && text === "\ufffd" && /^\p{L}/u.test(joinGlyphs(item))) marker.glyphs[0].text = "•";
+  const isMarker = item && (BULLET.test(text) || LIST_MARKER.test(text)) && !(/^[-–—]$/.test(text) && /^[\d.,]/.test(joinGlyphs(item)));
+  if (!isMarker || fragments.length > 2 || item.left - marker.left > 4 * item.size) return fragments;
+  appendChunk(marker, item, " ");
+  return [marker];
+}
+
+function buildFragments({chunks}, gaps) {
+  const fragments = [];
+  chunks.forEach((chunk, index) => {
+    const gap = gaps[index - 1] ?? "cell";
+    if (gap === "cell") return fragments.push({...chunk, glyphs: [...chunk.glyphs]});
+    const hidesDigits = gap === "overlap" && [chunks[index - 1], chunk].every((other) => /\d/.test(joinGlyphs(other)));
+    appendChunk(fragments.at(-1), chunk, hidesDigits ? ` ${markUnreadable("overlapping text")} ` : gap === "none" ? "" : " ");
+  });
+  return joinListMarker(fragments).map((fragment) => ({...fragment, text: formatChunk(fragment)}));
+}
+
+// Returns the lines of `chunks` from the top. `page` has the `ruleIndex`, and `hasSpaceGlyphs`.
+export function listLines(chunks, page) {
+  const lines = groupByBaseline(splitTouchingCells(groupByBaseline(chunks)));
+  return lines.map((line, index) => {
+    const gaps = line.chunks.slice(1).map((chunk, position) => classifyGap(line.chunks[position], chunk, page));
+    resolveNarrowGaps(line, gaps, lines.slice(Math.max(index - MAX_NEIGHBOR_COUNT, 0), index + MAX_NEIGHBOR_COUNT + 1).filter((other) => other !== line), page.hasSpaceGlyphs);
+    return {baseline: line.baseline, size: line.size, fragments: buildFragments(line, gaps)};
+  });
+}

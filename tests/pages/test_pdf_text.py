@@ -1,0 +1,250 @@
+"""A PDF's values arrive as its pages show them, or are marked, in the chat page and the library."""
+
+import zlib
+
+import pytest
+from page_support import open_page
+
+from document_files import IMAGE_OPERATORS, make_pdf, make_pdf_stream
+from document_readers import read_with_both
+from pdf_generator import (
+    format_html,
+    format_operators,
+    generate_table,
+    has_mark,
+    list_unmarked_changes,
+)
+
+pytestmark = pytest.mark.xdist_group("pdf_text")
+
+SEEDS = range(250)
+MAX_MARKED_FRACTION = 0.02
+HEADER = ["Crop", "N", "P", "K"]
+INTRODUCTION = b"(The spray record of the cooperative for this season) Tj T* "
+PROSE = "Spray the lower side of each leaf in dry weather and repeat it after heavy rain. "
+
+
+def place_rows(rows, top=700, row_height=16):
+    return " ".join(
+        f"1 0 0 1 {50 + 90 * column_index} {top - row_height * row_index} Tm ({text}) Tj"
+        for row_index, row in enumerate(rows)
+        for column_index, text in enumerate(row)
+    ).encode()
+
+
+def make_annotated_pdf(label, *annotations, other_objects=()):
+    entries = b"/Annots [%s]" % b" ".join(b"<< %s >>" % entry for entry in annotations)
+    return make_pdf([b"(%s) Tj" % label], page_entries=entries, other_objects=other_objects)
+
+
+def make_font_pdf(encoding):
+    font = (
+        b"<< /Type /Font /Subtype /Type0 /BaseFont /STSong-Light /Encoding /%s /DescendantFonts "
+        b"[<< /Type /Font /Subtype /CIDFontType0 /BaseFont /STSong-Light /DW 500 /FontDescriptor "
+        b"<< /FontName /STSong-Light /Flags 6 >> /CIDSystemInfo << /Registry (Adobe) "
+        b"/Ordering (%s) /Supplement 0 >> >>] >>"
+    ) % (encoding, b"Identity" if encoding == b"Identity-H" else b"GB1")
+    text = "0.5 L".encode("utf-16-be").hex().encode()
+    return make_pdf([b"(At most ) Tj /F3 12 Tf <%s> Tj" % text], other_objects=[font])
+
+
+def make_changed_form_pdf():
+    """A bit flip changes the dose in a compressed stream, which still decompresses."""
+    content = zlib.compress(b"BT /F1 12 Tf 50 600 Td (Apply 2 kg) Tj ET", 0).replace(
+        b"2 kg", b"3 kg"
+    )
+    form = make_pdf_stream(content, b"/Subtype /Form /BBox [0 0 612 792] /Filter /FlateDecode")
+    resources = b"/XObject << /X 6 0 R >>"
+    return make_pdf([b"(Copper) Tj ET /X Do BT"], resources=resources, other_objects=[form])
+
+
+FIELD = b"/Subtype /Widget /Rect [110 746 200 762] /T (Text1) "
+STALE_APPEARANCE = make_pdf_stream(
+    b"BT /F 10 Tf 2 4 Td (5) Tj ET", b"/BBox [0 0 90 16] /Resources << /Font << /F 3 0 R >> >>"
+)
+# Each file's content, and the expected text of its pages.
+OPERATOR_CASES = {
+    "sparse": (
+        make_pdf(
+            [place_rows([["", "N", "P", "K"], ["Maize", 120, "", 40], ["Beans", "", 60, 30]])]
+        ),
+        ["| N | P | K\nMaize | 120 | | 40\nBeans | | 60 | 30"],
+    ),
+    "tall-rows": (
+        make_pdf([place_rows([HEADER, ["Beans", "", 60, 30]], row_height=45)]),
+        ["Crop | N | P | K\nBeans | | 60 | 30"],
+    ),
+    "second-page": (
+        make_pdf([place_rows([HEADER, ["Rice", 1, 2, 3]], 90), place_rows([["Beans", "", 6, 3]])]),
+        ["Crop | N | P | K\nRice | 1 | 2 | 3", "Crop | N | P | K\nBeans | | 6 | 3"],
+    ),
+    "shifted-second-page": (
+        make_pdf(
+            [
+                place_rows([HEADER, ["Rice", 1, 2, 3]], 90),
+                b"ET 1 0 0 1 45 0 cm BT " + place_rows([["Beans", "", 6, 3], ["Peas", "", 5, 2]]),
+            ]
+        ),
+        [
+            "Crop | N | P | K\nRice | 1 | 2 | 3",
+            "Beans | 6 | 3 [columns unclear]\nPeas | 5 | 2 [columns unclear]",
+        ],
+    ),
+    "touching-cells": (
+        make_pdf(
+            [
+                b"ET "
+                + b" ".join(
+                    b"BT /F2 10 Tf %d %d Td (%s) Tj ET" % (x, y, text)
+                    for y, cells in [
+                        (700, (b"Crop", b"Plots", b"kg")),
+                        (686, (b"Rice", b"1", b"200")),
+                    ]
+                    for x, text in zip((50, 150 - 6 * len(cells[1]), 150), cells, strict=True)
+                )
+                + b" BT"
+            ]
+        ),
+        ["Crop | Plots | kg\nRice | 1 | 200"],
+    ),
+    "cropped": (
+        make_pdf([b"(5 L) Tj 0 -450 Td (2 L) Tj"], page_entries=b"/CropBox [0 0 612 500]"),
+        ["2 L"],
+    ),
+    "hidden-layer": (
+        make_pdf(
+            [b"/OC /Former BDC (5 L) Tj EMC T* (2 L) Tj"],
+            resources=b"/Properties << /Former 6 0 R >>",
+            catalog_entries=b"/OCProperties << /OCGs [6 0 R] /D << /OFF [6 0 R] >> >>",
+            other_objects=[b"<< /Type /OCG /Name (Former) >>"],
+        ),
+        ["2 L"],
+    ),
+    "covered": (
+        make_pdf([b"(Use 5 L) Tj ET 1 g 73 745 9 16 re f 0 g BT /F1 12 Tf 74.7 750 Td (2) Tj"]),
+        ["Use 2 L"],
+    ),
+    "invisible": (make_pdf([b"(2 L) Tj T* 3 Tr (5 L) Tj T* 0 Tr 1 g (7 L) Tj"]), ["2 L"]),
+    "recognized-scan": (
+        make_pdf([b"ET %s BT 3 Tr 60 700 Td %s" % (IMAGE_OPERATORS, INTRODUCTION)]),
+        ["The spray record of the cooperative for this season"],
+    ),
+    "overprinted": (make_pdf([b"(120 kg) Tj 0.3 0 Td (120 kg) Tj"]), ["120 kg"]),
+    "spaced-out": (make_pdf([b"3 Tc (120 kg) Tj"]), ["120 kg"]),
+    "cut-off": (
+        make_pdf([b"ET 0 0 70 792 re W n BT 50 750 Td (1200) Tj"]),
+        ["120[unreadable: cut-off text]"],
+    ),
+    "picture": (
+        make_pdf([INTRODUCTION + b"ET " + IMAGE_OPERATORS.replace(b"700", b"200") + b" BT"]),
+        ["The spray record of the cooperative for this season\n[unreadable: picture]"],
+    ),
+    "choice-field": (
+        make_annotated_pdf(b"Days:", FIELD + b"/FT /Ch /Ff 131072 /V (2) /Opt [[(2) (14)]]"),
+        ["Days: | 14"],
+    ),
+    "radio-buttons": (
+        make_annotated_pdf(
+            b"Treated:",
+            FIELD
+            + b"/FT /Btn /Ff 32768 /Parent << /V /Yes >> /AS /Yes /AP << /N << /Yes 6 0 R >> >>",
+            other_objects=[STALE_APPEARANCE],
+        ),
+        ["Treated: | ☑"],
+    ),
+    "stale-field": (
+        make_annotated_pdf(
+            b"Dose:", FIELD + b"/FT /Tx /V (2) /AP << /N 6 0 R >>", other_objects=[STALE_APPEARANCE]
+        ),
+        ["Dose: | 2 [unreadable: form field with two values]"],
+    ),
+    "typed-text": (
+        make_annotated_pdf(b"Dose:", b"/Subtype /FreeText /Rect [110 746 200 762] /Contents (1.5)"),
+        ["Dose: | 1.5"],
+    ),
+    "strike-annotation": (
+        make_annotated_pdf(
+            b"Use 5 L",
+            b"/Subtype /StrikeOut /Rect [74 746 82 762] /Contents (Now 2) "
+            b"/QuadPoints [74 762 82 762 74 746 82 746]",
+        ),
+        ["Use [struck out: 5] L\n[comment: Now 2]"],
+    ),
+    "unicode-cmap": (make_font_pdf(b"UniGB-UCS2-H"), ["At most 0.5 L"]),
+    "other-cmap": (make_font_pdf(b"GBK-EUC-H"), ["At most [unreadable: characters]"]),
+    "unmapped-font": (make_font_pdf(b"Identity-H"), ["At most [unreadable: characters]"]),
+    "zeroed-sector": (
+        make_pdf([b"(Apply 2 kg) Tj " + bytes(512)]),
+        ["Apply 2 kg\n[unreadable: damaged part of the page]"],
+    ),
+    "wrong-checksum": (make_changed_form_pdf(), ["Copper\n[unreadable: damaged part of the page]"]),
+}
+# Each page's HTML, which Chromium prints, and its expected text.
+HTML_CASES = {
+    "<p>14<sup>1</sup> days<p><sup>1</sup>200 L": "14[footnote 1] days\n[footnote 1] 200 L",
+    "<sup>2</sup>200 L": "^(2)200 L",
+    "10<sup>\u20136</sup> M, 10<sup>(\u22123)</sup>": "10^\u20136 M, 10^(\u22123)",
+    "5 m<sup>2</sup>": "5 m^2",
+    "P<sub>2</sub>O<sub>5</sub>, LD<sub>50</sub>300": "P2O5, LD_(50)300",
+    "1<sup>1</sup>/<sub>2</sub> cups on the 21<sup>st</sup>": "1 1/2 cups on the 21st",
+    "Use <s>5 L</s> <u>2 L</u> and <b>1</b>20 kg": "Use [struck out: 5 L] 2 L and 120 kg",
+    "<p style='letter-spacing:3pt'>Use 120 kg": "Use 120 kg",
+    "<ul><li>4 °C</ul><ol><li>20 minutes</ol>": "• 4 °C\n1. 20 minutes",
+    "<table><tr><th>Crop<th>N<th>P<th>K<tr><td>Maize<td>120<td>50<td>40</table>": (
+        "Crop | N | P | K\nMaize | 120 | 50 | 40"
+    ),
+    "<table border><tr><td>Crop<td colspan=2>Dose<tr><td>Rice<td>1<td rowspan=2>21"
+    "<tr><td>Oats<td></table>": "Crop | Dose | Dose\nRice | 1 | 21\nOats | | 21",
+    "<table border style='word-break:break-all'><tr><td>Rice<td width=21>120<tr><td>Oats<td>1"
+    "</table>": "Rice | 12 [unreadable: number that may continue in the next line] 0\nOats | 1",
+    "<div style='border:1px solid;border-radius:8px;padding:8px;background:#eef'>7 L</div>": "7 L",
+}
+
+
+@pytest.fixture
+def chat_page(page, page_station):
+    open_page(page, page_station.replicas[0])
+    return page
+
+
+def print_html(page, html):
+    printer = page.context.new_page()
+    printer.set_content(html)
+    content = printer.pdf(print_background=True)
+    printer.close()
+    return content
+
+
+def test_each_construct_arrives_or_is_marked(chat_page, tmp_path):
+    contents = {f"{name}.pdf": content for name, (content, _) in OPERATOR_CASES.items()}
+    readings = read_with_both(chat_page, tmp_path, contents)
+    pages_by_name = {name: readings[f"{name}.pdf"].pages for name in OPERATOR_CASES}
+    assert pages_by_name == {name: pages for name, (_, pages) in OPERATOR_CASES.items()}
+    for reading in readings.values():
+        assert bool(reading.notices) == has_mark("".join(reading.pages))
+    assert readings["shifted-second-page.pdf"].notices == ["[columns unclear] on page 2"]
+
+
+def test_printed_pages_arrive_whole(chat_page, tmp_path):
+    html = "".join(f"<div style='break-after:page'>{text}</div>" for text in HTML_CASES)
+    columns = f"<div style='columns:2;text-align:justify'>{PROSE * 24}</div>"
+    contents = {
+        "cases.pdf": print_html(chat_page, html),
+        "prose.pdf": print_html(chat_page, columns),
+    }
+    readings = read_with_both(chat_page, tmp_path, contents)
+    assert readings["cases.pdf"].pages == list(HTML_CASES.values())
+    assert readings["prose.pdf"].pages[0].split() == PROSE.split() * 24
+    assert readings["prose.pdf"].notices == []
+
+
+def test_generated_tables_have_no_unmarked_change(chat_page, tmp_path):
+    tables = [generate_table(seed) for seed in SEEDS]
+    contents = {
+        "operators.pdf": make_pdf(list(map(format_operators, tables, SEEDS))),
+        "printed.pdf": print_html(chat_page, "".join(map(format_html, tables))),
+    }
+    for name, reading in read_with_both(chat_page, tmp_path, contents).items():
+        for seed, table, text in zip(SEEDS, tables, reading.pages, strict=True):
+            assert list_unmarked_changes(table, text) == [], (name, seed, text)
+        assert sum(map(has_mark, reading.pages)) <= MAX_MARKED_FRACTION * len(tables)
