@@ -3,15 +3,21 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 namespace codedlm {
 
 // How often each coordinator of a station is known to have failed a self-check or, as a suspect, an
-// audit. Counts never decrease. Thread-safe.
+// audit, and what the audit ledger says about its cache data. Counts never decrease. Until the
+// first call of ApplyLedger, no data is valid. Thread-safe.
 class FailureCounts {
  public:
   static constexpr uint32_t kMaxCoordinatorCount = 32;
+  // An epoch identifies one board in a coordinator's role, between two purges or releases. It comes
+  // only from the store. Data is valid only if it has the current epoch of each of its producers.
+  static constexpr uint64_t kNoEpoch = 0;  // Never valid.
+  static constexpr uint64_t kInitialEpoch = 1;
 
   uint32_t GetCount(uint32_t coordinator_id) const { return counts_.at(coordinator_id); }
 
@@ -30,14 +36,24 @@ class FailureCounts {
     return counts;
   }
 
-  // Bit i of `mask` means that no cache data is taken from coordinator i.
-  void SetDistrustedMask(uint32_t mask) { distrusted_mask_ = mask; }
+  // `epochs` is by coordinator id. Bit i of `distrusted_mask` means that no cache data is taken
+  // from coordinator i, whoever has produced it.
+  void ApplyLedger(std::span<const uint64_t> epochs, uint32_t distrusted_mask) {
+    // The mask is first, so that no peer's data replaces the revoked data.
+    distrusted_mask_ = distrusted_mask;
+    for (size_t id = 0; id < epochs.size(); ++id) epochs_.at(id) = epochs[id];
+    has_ledger_ = true;
+  }
+  bool HasLedger() const { return has_ledger_; }
+  uint64_t GetEpoch(uint32_t coordinator_id) const { return epochs_.at(coordinator_id); }
   bool IsDistrusted(uint32_t coordinator_id) const {
     return (distrusted_mask_ >> coordinator_id & 1) != 0;
   }
 
  private:
-  std::atomic<uint32_t> distrusted_mask_ = 0;
+  std::atomic<uint32_t> distrusted_mask_ = UINT32_MAX;
+  std::atomic<bool> has_ledger_ = false;
+  std::array<std::atomic<uint64_t>, kMaxCoordinatorCount> epochs_{};
   std::array<std::atomic<uint32_t>, kMaxCoordinatorCount> counts_{};
 };
 

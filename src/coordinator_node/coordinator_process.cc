@@ -190,7 +190,11 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
   coordinator::FleetGenerator* const fleet_generator = fleet ? &fleet->GetGenerator() : nullptr;
   coordinator::Generator& generator =
       fleet ? static_cast<coordinator::Generator&>(*fleet_generator) : engine;
+  CODEDLM_ASSIGN_OR_RETURN(const uint32_t own_generation,
+                           station::ReadNodeGeneration(config.credentials.certificate_file,
+                                                       {net::NodeRole::kCoordinator, config.id}));
   coordinator::RequestLogOptions log_options = MakeRequestLogOptions(config);
+  log_options.generation = own_generation;
   log_options.damage = damage;
   log_options.self_check_failures = self_check.GetFailureCounts();
   log_options.crash_reports = &crash_reports;
@@ -214,9 +218,6 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
       evidence);
   engine.SetListeners(listener, MakeWitnessHandler(control_loop, *store));
 
-  CODEDLM_ASSIGN_OR_RETURN(const uint32_t own_generation,
-                           station::ReadNodeGeneration(config.credentials.certificate_file,
-                                                       {net::NodeRole::kCoordinator, config.id}));
   CODEDLM_ASSIGN_OR_RETURN(const auto certificate,
                            station::ReadCertificate(config.credentials.certificate_file));
   const bool is_on_board = !station::GetSubjectAttribute(*certificate, NID_serialNumber).empty();

@@ -19,7 +19,7 @@ OwnNodeRecord::OwnNodeRecord(EventLoop& loop, coordinator::RequestLog& log,
     : log_(log),
       config_(config),
       generation_(generation),
-      needs_admission_(config.has_https_chain && generation > 0 && !is_on_board),
+      needs_admission_(generation > 0 && !is_on_board),
       timer_(loop, kNodeRecordCheckInterval, [this] { WriteRecord(); }) {}
 
 bool OwnNodeRecord::IsCodeOutdated() {
@@ -66,6 +66,9 @@ void OwnNodeRecord::WriteRecord() {
 
 // Only an admission shows that the board of an earlier generation has been replaced.
 void OwnNodeRecord::WriteAdmission() {
+  // An admission ends a quarantine. Outside a cooperative, release 0.5.0 recorded none, so the
+  // quarantine may be this host's own.
+  if (!config_.has_https_chain && log_.GetState().IsQuarantined(config_.id)) return;
   if (std::ranges::any_of(log_.GetAdmissions(), [this](const auto& admission) {
         return admission.is_coordinator && admission.node_id == config_.id &&
                admission.generation >= generation_;

@@ -142,3 +142,27 @@ def test_every_answer_that_a_coordinator_changes_is_flagged(launch_station, tiny
 
     assert run_client(station, "board", "release", "--coordinator", str(FAULTY_ID)).returncode == 0
     wait_until(lambda: list_quarantined_ids(replica) == [], "the quarantine has ended")
+
+
+def test_manual_replacement_revokes_the_blocks_of_the_former_host(launch_station, tiny_model):
+    station = launch_station(*SMALL_STATION, "--coordinator-option", 'audit="off"')
+    replica, node = station.replicas[1], station.coordinators[FAULTY_ID]
+    production_command = node.entry["command"]
+    start_miscomputing(station, FAULTY_ID, "always")
+    body = make_request(prompt=[7] * 40, max_tokens=20)
+    expected = compute_reference_tokens(tiny_model, body)
+    # The tail of a finished request goes to every coordinator.
+    wait_until(
+        lambda: post_completion(replica, body).body["choices"][0]["token_ids"] != expected,
+        "the faulty host has miscomputed an answer",
+    )
+
+    station.kill_nodes([node], with_store_members=True)
+    station.enroll_replacement(node)
+    station.replace_disk(node, None)
+    node.entry["command"] = production_command
+    station.start_node(node)
+    wait_until(lambda: replica.fetch_json("/v1/boards")["admissions"], "the new host is recorded")
+    with ThreadPoolExecutor(3) as pool:
+        replies = list(pool.map(lambda _: post_completion(replica, body).body, range(3)))
+    assert [reply["choices"][0]["token_ids"] for reply in replies] == [expected] * 3

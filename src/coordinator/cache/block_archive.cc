@@ -6,8 +6,11 @@
 namespace codedlm::coordinator {
 namespace {
 
-// A file's content is the block's provenance, padded with zeros, and then its metadata.
+// A file's content is the stamps of the block's provenance, its metadata, and the epochs of its
+// provenance. Both lists are padded with zeros. A file of release 0.5.0 has no epochs.
 using StoredStamps = std::array<uint32_t, FailureCounts::kMaxCoordinatorCount>;
+using StoredEpochs = std::array<uint64_t, FailureCounts::kMaxCoordinatorCount>;
+constexpr size_t kStoredProvenanceBytes = sizeof(StoredStamps) + sizeof(StoredEpochs);
 
 // How long after its last session a block may still be saved.
 constexpr uint64_t kSaveWindowTicks = ConvertToTicks(std::chrono::seconds(60));
@@ -113,12 +116,15 @@ void BlockArchive::WriteNextBlock() {
     CacheBlock* block = cache_.FindBlock(unsaved_names_.back());
     if (block == nullptr || cache_.IsRevoked(block->provenance)) continue;
     StoredStamps stamps{};
+    StoredEpochs epochs{};
     const BlockMetadataLayout& layout = cache_.GetMetadataLayout(block->index);
-    if (!files_.CanWrite(sizeof(stamps) + layout.GetSize())) return;
+    if (!files_.CanWrite(kStoredProvenanceBytes + layout.GetSize())) return;
     if (!layout.HasSketch(*block->metadata) && !cache_.RequireSketch(*block)) return;
     std::ranges::copy(block->provenance.GetStamps(), stamps.begin());
+    std::ranges::copy(block->provenance.GetEpochs(), epochs.begin());
     files_.WriteFile(ComputeFileId(block->name), ComputeFileKey(block->name),
-                     {MakeSharedBytes(CopyBytes(ViewBytes(stamps))), block->metadata});
+                     {MakeSharedBytes(CopyBytes(ViewBytes(stamps))), block->metadata,
+                      MakeSharedBytes(CopyBytes(ViewBytes(epochs)))});
     block->disk.is_saved = true;
     ++saved_count_;
   }
@@ -127,7 +133,7 @@ void BlockArchive::WriteNextBlock() {
 bool BlockArchive::RestoreBlocks(uint32_t recipient, std::span<const Digest> names,
                                  uint32_t first_index) {
   // The peers' reports have the self-check failures that this coordinator missed while it was down.
-  if (CountOpenCoordinators() <= peers_.GetCoordinatorCount() / 2) return false;
+  if (!IsOpen() || CountOpenCoordinators() <= peers_.GetCoordinatorCount() / 2) return false;
   // A stall is not worth more than the blocks' recomputation.
   if (allowance_.IsSuspended() ||
       peers_.GetTick() - progress_tick_ >= kStallTicksPerBlock * names.size())
@@ -150,7 +156,7 @@ bool BlockArchive::RestoreBlocks(uint32_t recipient, std::span<const Digest> nam
 void BlockArchive::ReadBlock(uint32_t recipient, const Digest& name, uint32_t index) {
   reads_[{recipient, name}] = std::nullopt;
   files_.ReadFile(ComputeFileId(name), ComputeFileKey(name),
-                  sizeof(StoredStamps) + cache_.GetMetadataLayout(index).GetSize(),
+                  kStoredProvenanceBytes + cache_.GetMetadataLayout(index).GetSize(),
                   [=, this](const SharedBytes& content) {
                     allowance_.RecordBlock();
                     progress_tick_ = peers_.GetTick();
@@ -162,10 +168,18 @@ void BlockArchive::ReadBlock(uint32_t recipient, const Digest& name, uint32_t in
 
 bool BlockArchive::DeliverBlock(uint32_t recipient, const Digest& name, uint32_t index,
                                 const Bytes& content) {
-  const size_t stamp_bytes = std::min(content.size(), sizeof(StoredStamps));
+  ByteView rest = content;
+  const auto take_bytes = [&rest](size_t size) {
+    const ByteView part = rest.first(std::min(size, rest.size()));
+    rest = rest.subspan(part.size());
+    return CopyBytes(part);
+  };
+  const Bytes stamps = take_bytes(sizeof(StoredStamps));
+  const SharedBytes metadata =
+      MakeSharedBytes(take_bytes(cache_.GetMetadataLayout(index).GetSize()));
+  const Bytes epochs = take_bytes(sizeof(StoredEpochs));
   const Provenance provenance =
-      Provenance::Decode(ViewElements<uint32_t>(ByteView(content).first(stamp_bytes)));
-  const SharedBytes metadata = MakeSharedBytes(CopyBytes(ByteView(content).subspan(stamp_bytes)));
+      Provenance::Decode(ViewElements<uint32_t>(stamps), ViewElements<uint64_t>(epochs));
   if (!IsValidBlock(cache_, name, index, provenance, *metadata)) {
     files_.RemoveFile(ComputeFileId(name));
     return true;

@@ -34,7 +34,8 @@ class BlockArchive final : private CoordinatorObserver {
   bool RestoreBlocks(uint32_t recipient, std::span<const Digest> names, uint32_t first_index);
   uint64_t GetSavedCount() const { return saved_count_; }
   uint64_t GetRestoredCount() const { return restored_count_; }
-  bool IsOpen() const { return files_.IsOpen(); }
+  // No file can be validated without the audit ledger.
+  bool IsOpen() const { return files_.IsOpen() && cache_.GetFailureCounts().HasLedger(); }
   // Counts the coordinators, with this one, that have been known to have an open disk cache or
   // none.
   uint32_t CountOpenCoordinators() const { return std::popcount(open_peers_) + (IsOpen() ? 1 : 0); }

@@ -361,15 +361,17 @@ void BlockCache::RetireDamagedBlock(CacheBlock& block, std::string_view cause) {
 }
 
 void BlockCache::PurgeRevokedBlocks() {
-  const std::vector<uint32_t> failure_counts = GetFailureCounts().ListCounts();
-  if (std::exchange(purged_failure_counts_, failure_counts) == failure_counts) return;
+  Provenance current;
+  for (uint32_t id = 0; id < plan_.coordinator_count; ++id)
+    current.AddProducer(id, GetFailureCounts());
+  if (std::exchange(purged_provenance_, current) == current) return;
   std::vector<CacheBlock*> revoked_blocks;
   for (auto& [name, block] : blocks_) {
     if (IsRevoked(block.provenance)) revoked_blocks.push_back(&block);
   }
   for (CacheBlock* block : revoked_blocks) RetireBlock(*block);
   if (revoked_blocks.empty()) return;
-  spdlog::warn("{} cache blocks are purged, because a producer has failed a check",
+  spdlog::warn("{} cache blocks are purged, because a producer has failed a check or is replaced",
                revoked_blocks.size());
 }
 

@@ -142,6 +142,11 @@ class BlockCache final : private DeviceObserver {
   bool IsRevoked(const Provenance& provenance) const {
     return provenance.IsRevoked(GetFailureCounts());
   }
+  // Returns false while all that this coordinator computes would be revoked: before it has read the
+  // audit ledger, in quarantine, and after its replacement.
+  bool HasOwnEpoch() const {
+    return GetFailureCounts().GetEpoch(coordinator_id_) != FailureCounts::kNoEpoch;
+  }
   const FailureCounts& GetFailureCounts() const { return *self_check_.failures; }
 
   // Queues those of `shares`, which are by slot, whose devices are among `slots` and can take them
@@ -236,7 +241,7 @@ class BlockCache final : private DeviceObserver {
   DamageCounter& damage_;
   uint32_t coordinator_id_;
   SelfCheckOptions self_check_;
-  std::vector<uint32_t> purged_failure_counts_;  // At the last purge.
+  Provenance purged_provenance_;  // Has every coordinator as a producer, as of the last purge.
   BlockNamer namer_;
   BlockSealer sealer_;
   ShareWriter writer_{devices_};

@@ -81,11 +81,13 @@ void BlockRepairer::ContinueLoading(std::span<const CachedSequence* const> seque
       return TryStartLoad(*sequence, max_count, false, reserve_room);
     });
   };
-  // Between its rounds, a rate-limited load is replaced by any load that sessions wait for.
-  const bool is_replaceable = !load_ || (load_->is_background && load_->active_round_count == 0);
+  // A rate-limited load is replaced by a promotion between its rounds. A repair that sessions wait
+  // for replaces it at once, because its round may wait for the device that those have given up on.
+  const bool is_replaceable = !load_ || load_->is_background;
+  const bool is_between_rounds = !load_ || load_->active_round_count == 0;
   // The repairs of an earlier load hold its values, which no budget counts.
-  if (is_replaceable && repairs_.size() <= 1 && !start_repair(false) && !start_promotion() &&
-      !load_) {
+  if (is_replaceable && repairs_.size() <= 1 && !start_repair(false) && is_between_rounds &&
+      !start_promotion() && !load_) {
     start_repair(true);
   }
   if (load_) FetchNextLayers();
@@ -108,6 +110,7 @@ bool BlockRepairer::TryStartLoad(const CachedSequence& sequence, size_t max_bloc
     load.values.emplace_back(cache_.GetSealedLayout(block->index).GetBlockValueSize());
   }
   if (load.blocks.empty()) return false;
+  if (load_) runner_.CancelLane(lane_);
   load_ = std::move(load);
   return true;
 }

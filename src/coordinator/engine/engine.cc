@@ -152,7 +152,11 @@ void Engine::HandleTick() {
   if (archive_) archive_->HandleTick(sessions_.ListSequences());
   cache_.EvictBlocks();
   repairer_.HandleTick();
-  if (devices_.HasQuorum(devices_.GetReadySlots())) warmer_.HandleTick();
+  if (CanCompute()) warmer_.HandleTick();
+  if (!cache_.HasOwnEpoch()) {
+    probe_.EndProbe();
+    sessions_.RemoveJob(std::string(kSystemPromptRequestId));
+  }
   integrity_.HandleTick();
   key_monitor_.HandleTick(runner_.GetOldestRoundAge());
   if (sessions_.GetLoad().decoding_session_count() == 0) decode_pass_time_ = {};
@@ -169,6 +173,10 @@ void Engine::HandleTick() {
   listener_->OnStatus(MakeStatus());
 }
 
+bool Engine::CanCompute() const {
+  return cache_.HasOwnEpoch() && devices_.HasQuorum(devices_.GetReadySlots());
+}
+
 void Engine::RequestPass() {
   if (std::exchange(is_pass_requested_, true)) return;
   loop_.PostTask(guard_.WrapCallback([this] {
@@ -181,7 +189,7 @@ void Engine::StartPasses() {
   for (AnswerPipeline& answers : answers_) answers.pipeline.DropUnusedPass();
   prompts_.DropUnusedPass();
   if (prompts_.IsIdle()) spreader_.EndPass();
-  if (!devices_.HasQuorum(devices_.GetReadySlots())) return merger_.Withdraw();
+  if (!CanCompute()) return merger_.Withdraw();
   if (is_demoted_ && devices_.GetTick() < handover_end_tick_) return merger_.Withdraw();
 
   const std::vector<bool> is_runnable = sessions_.PrepareSessions();
@@ -300,8 +308,7 @@ bool Engine::HasRunningPass() const {
 
 uint32_t Engine::GetOfferedRowCount() const {
   const bool is_available = options_.tuning.spreads_prompts && !is_demoted_ && prompts_.IsIdle() &&
-                            devices_.HasQuorum(devices_.GetReadySlots()) &&
-                            DescribeImpairment().empty();
+                            CanCompute() && DescribeImpairment().empty();
   return is_available ? options_.tuning.max_pass_row_count : 0;
 }
 

@@ -108,6 +108,7 @@ class Engine final : public Generator, private DeviceObserver {
   void OnAvailabilityChanged() override { RequestPass(); }
 
   void HandleTick();
+  bool CanCompute() const;
   // Calls StartPasses in a later task.
   void RequestPass();
   void StartPasses();

@@ -512,5 +512,34 @@ TEST_F(EngineCacheTest, TakeoverWithoutAStandbyRecomputes) {
   EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 219);
 }
 
+using EngineRepairTest = EngineFixture;
+
+// Each block is on 12 devices, but only a bare quorum has both, and one of those withholds it.
+TEST_F(EngineRepairTest, UrgentRepairReplacesARateLimitedOneThatWaitsForAWithheldShare) {
+  resident_block_count_ = 0;
+  tuning_.spreads_prompts = false;
+  StartStation();
+  std::map<std::string, uint32_t> block_indexes;
+  bool is_withholding = false;
+  engines_[0]->filter.should_drop = [&](uint32_t slot, const Frame& frame) {
+    proto::CoordinatorMessage message;
+    message.ParseFromString(frame.header);
+    if (is_withholding) return slot == 13 && message.round().has_cache();
+    if (!message.has_store_block()) return false;
+    return slot / 2 ==
+           block_indexes.emplace(message.store_block().names(), block_indexes.size()).first->second;
+  };
+  const std::vector<TokenId> prompt = MakePrompt(1, 2 * model::kBlockPositions + 1);
+  StartJob(0, "first", prompt, 1);
+  ExpectReferenceAnswers();
+  scheduler_.RunFor(std::chrono::seconds(10));
+  is_withholding = true;
+  const TimePoint start_time = scheduler_.GetTime();
+  StartJob(0, "second", prompt, 1);
+  ExpectReferenceAnswers();
+  EXPECT_EQ(cached_counts_["second"], 2 * model::kBlockPositions);
+  EXPECT_LT(scheduler_.GetTime() - start_time, std::chrono::seconds(5));
+}
+
 }  // namespace
 }  // namespace codedlm::coordinator

@@ -279,5 +279,23 @@ TEST_F(EngineDiskCacheTest, ExhaustedBudgetLeavesAUsablePrefix) {
   EXPECT_EQ(AskAgain(0), saved_count * model::kBlockPositions);
 }
 
+TEST_F(EngineDiskCacheTest, FilesWaitForTheLedgerAndAreValidOnlyInTheEpochOfTheirProducers) {
+  epochs_[0] = 5;
+  SaveDocument();
+  ledgerless_ids_ = {0};
+  CutPower();
+  StartJob(1, "early", document_, 3, "user");
+  WaitForTokens("early", 1);
+  EXPECT_EQ(cached_counts_["early"], 0);
+  EXPECT_EQ(cache_directories_[0].CountBlockFiles(), kBlockCount);
+  ExpectReferenceAnswers();
+  ledgerless_ids_ = {};
+  CutPower({0, 2});
+  EXPECT_EQ(AskAgain(0), kBlockCount * model::kBlockPositions);
+  epochs_[0] = 6;
+  CutPower({0, 2});
+  EXPECT_EQ(AskAgain(0), 0);
+}
+
 }  // namespace
 }  // namespace codedlm::coordinator

@@ -209,6 +209,10 @@ class EngineFixture : public ::testing::Test {
   }
 
   EngineOptions MakeOptions(uint32_t id, disk_cache::Disk disk) {
+    if (FailureCounts& failures = *self_checks_[id].failures;
+        !failures.HasLedger() && !ledgerless_ids_.contains(id)) {
+      failures.ApplyLedger(epochs_, 0);
+    }
     const coding::StationSecret secret = secret_;
     MemoryPlan plan =
         *MakeMemoryPlan(model_.GetConfig(), code_, {kEngineCount, kMemoryBytes, kMemoryBytes, {}});
@@ -255,6 +259,8 @@ class EngineFixture : public ::testing::Test {
   bool is_disk_full_ = false;
   disk_cache::Limits disk_limits_{1'000'000'000, 1'000'000'000, std::chrono::hours(1)};
   std::map<uint32_t, SelfCheckOptions> self_checks_;  // By engine.
+  std::vector<uint64_t> epochs_ = std::vector(kEngineCount, FailureCounts::kInitialEpoch);
+  std::set<uint32_t> ledgerless_ids_;  // The engines that start without the audit ledger.
   std::vector<TokenId> system_prompt_;
   coding::StationSecret secret_ = ComputeDigest(ViewBytes("secret"));
 

@@ -15,6 +15,22 @@ class EnginePriorityTest : public EngineFixture {
                  .is_background = true};
     ResumeJob(owner, id);
   }
+
+  // Engine 2 starts while the background jobs of the others leave `free_block_count` blocks.
+  void RestartBesideFullOwners(uint32_t free_block_count) {
+    constexpr uint32_t kAnswerTokenCount = 1500;
+    block_capacity_ = 4 * CountReservedBlocks(20 + kAnswerTokenCount) + free_block_count;
+    StartStation();
+    engines_.erase(2);
+    scheduler_.RunFor(std::chrono::seconds(7));
+    for (uint32_t index = 0; index < 4; ++index)
+      StartBackgroundJob(index % 2, std::to_string(index), MakePrompt(index, 20),
+                         kAnswerTokenCount);
+    for (uint32_t index = 0; index < 4; ++index) WaitForTokens(std::to_string(index), 1);
+    engines_[2] = std::make_unique<EngineNode>(*this, 2);
+    WaitUntilReady(kDeviceCount);
+    ASSERT_LT(answers_["0"].size(), kAnswerTokenCount / 2);
+  }
 };
 
 TEST_F(EnginePriorityTest, ForegroundJobPausesTheBackgroundJobsOfAllOwners) {
@@ -58,6 +74,23 @@ TEST_F(EnginePriorityTest, ForegroundJobTakesTheMemoryOfAPausedJob) {
   WaitForTokens("question", 10);
   EXPECT_LT(answers_["background"].size(), 10);
   ExpectReferenceAnswers();
+}
+
+TEST_F(EnginePriorityTest, SystemPromptWithoutMemoryDelaysNoQuestionAndEvictsNoPausedJob) {
+  system_prompt_ = MakePrompt(7, 600);
+  RestartBesideFullOwners(CountReservedBlocks(30));
+  EXPECT_EQ(engines_[2]->status.waiting_job_count, 0);
+  StartJob(2, "question", MakePrompt(9, 10), 20);
+  WaitForTokens("question", 20);
+  const size_t token_count = answers_["3"].size();
+  WaitForTokens("3", token_count + 5);
+  EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
+}
+
+TEST_F(EnginePriorityTest, ForegroundJobTakesItsPartFromThePausedJobsOfOtherOwners) {
+  RestartBesideFullOwners(0);
+  StartJob(2, "question", MakePrompt(9, 300), 20);
+  WaitForTokens("question", 20);
 }
 
 TEST_F(EnginePriorityTest, ProbeOfAStalledOwnerPausesNoBackgroundJob) {

@@ -165,7 +165,7 @@ TEST_F(EngineReplayTest, DistrustedPeersSupplyNeitherBlocksNorSlices) {
   for (uint32_t id = 0; id < kEngineCount; ++id) {
     for (uint32_t other = 0; other < kEngineCount; ++other)
       self_checks_[id].failures->RaiseCount(other, 1);
-    self_checks_[id].failures->SetDistrustedMask(UINT32_MAX);
+    self_checks_[id].failures->ApplyLedger(epochs_, UINT32_MAX);
   }
   scheduler_.RunFor(std::chrono::milliseconds(300));
   for (const uint32_t owner : {0, 1}) {

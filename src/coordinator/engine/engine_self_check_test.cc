@@ -30,6 +30,14 @@ class EngineSelfCheckTest : public EngineFixture {
     scheduler_.RunFor(std::chrono::milliseconds(300));
   }
 
+  // The engines in `ids` learn that `producer_id` has `epoch`.
+  void PublishEpoch(uint32_t producer_id, uint64_t epoch,
+                    std::initializer_list<uint32_t> ids = {0, 1, 2}) {
+    epochs_[producer_id] = epoch;
+    for (const uint32_t id : ids) self_checks_[id].failures->ApplyLedger(epochs_, 0);
+    scheduler_.RunFor(std::chrono::seconds(2));
+  }
+
   size_t CountBlocks(uint32_t id) { return engines_[id]->engine.GetCache().GetBlocks().size(); }
 
   size_t CountTails(uint32_t id) {
@@ -167,6 +175,55 @@ TEST_F(EngineSelfCheckTest, CoordinatorThatMissedTheFailureLearnsItFromAThirdOne
   network_.PartitionNodes(0, 2);
   FailSelfCheck(0);
   WaitUntil([&] { return CountBlocks(2) == 0; });
+}
+
+TEST_F(EngineSelfCheckTest, EngineWithoutTheLedgerTakesNoCacheDataAndComputesNone) {
+  system_prompt_ = MakePrompt(1, 150);
+  shared_prefixes_ = {system_prompt_};
+  ledgerless_ids_ = {1};
+  StartStation();
+  WaitUntil([&] { return CountTails(2) > 0; });
+  scheduler_.RunFor(std::chrono::seconds(2));
+  EXPECT_EQ(CountBlocks(1) + CountTails(1) + engines_[1]->status.counters.weight_rounds, 0);
+  PublishEpoch(1, FailureCounts::kInitialEpoch);
+  EXPECT_EQ(CountBlocks(1), 2);
+}
+
+TEST_F(EngineSelfCheckTest, EngineInQuarantineComputesNothingAndKeepsNoJobOfItsOwn) {
+  tuning_.spreads_prompts = false;
+  system_prompt_ = MakePrompt(1, 20 * kBlockPositions + 5);
+  shared_prefixes_ = {system_prompt_};
+  ledgerless_ids_ = {1, 2};
+  StartStation();
+  WaitUntil([&] { return CountBlocks(0) > 0; });
+  FailSelfCheck(0);
+  WaitUntil([&] { return engines_[0]->engine.GetSessions().GetAdmittedSessions().size() == 1; });
+  PublishEpoch(0, FailureCounts::kNoEpoch, {0});
+  const uint64_t round_count = engines_[0]->status.counters.weight_rounds;
+  scheduler_.RunFor(std::chrono::seconds(5));
+  EXPECT_EQ(engines_[0]->status.counters.weight_rounds, round_count);
+  EXPECT_EQ(CountBlocks(0) + CountTails(0) + engines_[0]->status.running_job_count, 0);
+  EXPECT_EQ(engines_[0]->status.pause_reason, "");
+  PublishEpoch(0, 2, {0});
+  WaitUntil([&] { return CountBlocks(0) == 20; });
+}
+
+// Engine 0 learns of its purge from a peer, but never of the quarantine that comes with it.
+TEST_F(EngineSelfCheckTest, DataOfAFormerEpochIsRefusedWhateverItsFailureCount) {
+  StartStation();
+  PublishEpoch(0, FailureCounts::kNoEpoch, {1, 2});
+  self_checks_[1].failures->RaiseCount(0, 1);
+  PublishEpoch(0, 2, {1, 2});
+  ASSERT_EQ(self_checks_[0].failures->GetCount(0), 1);
+  const std::vector<TokenId> prompt = MakePrompt(1, 8 * kBlockPositions + 5);
+  StartJob(0, "former", prompt, 1);
+  ExpectReferenceAnswers();
+  ASSERT_GT(CountBlocks(0), 0);
+  StartJob(1, "current", prompt, 1);
+  ExpectReferenceAnswers();
+  EXPECT_EQ(cached_counts_["current"], 0);
+  for (const auto& [name, block] : engines_[1]->engine.GetCache().GetBlocks())
+    EXPECT_EQ(block.provenance.GetProducerMask() & 1, 0);
 }
 
 }  // namespace

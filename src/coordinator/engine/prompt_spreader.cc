@@ -282,10 +282,9 @@ void PromptSpreader::HandleLayer(uint32_t peer, const proto::SliceLayer& header,
       !pass_->exchange->StoreLayer(header, *bytes)) {
     return DropCoordinator(peer, "has sent an invalid layer");
   }
-  // Version 0.4.0 sends no provenance. Its slice is new, so no earlier failure revokes it.
-  pass_->session->sequence->AddSource(
-      header.producer_stamps().empty() ? Provenance::MakeForAllProducers(cache_.GetFailureCounts())
-                                       : ReadProvenance(header));
+  const Provenance provenance = ReadProvenance(header);
+  if (cache_.IsRevoked(provenance)) return DropCoordinator(peer, "has sent a revoked layer");
+  pass_->session->sequence->AddSource(provenance);
   records_[peer].has_lacked_blocks = false;
   records_[peer].busy_time = std::chrono::microseconds(header.busy_microseconds());
   SendLayer(header.slice_index(), header.layer(), bytes);

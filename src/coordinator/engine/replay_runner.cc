@@ -185,8 +185,10 @@ void ReplayRunner::CreateSession(Replay& replay) {
 }
 
 void ReplayRunner::StartPass() {
-  if (!pipeline_.IsIdle() || !services_.devices.HasQuorum(services_.devices.GetReadySlots()))
+  if (!pipeline_.IsIdle() || !services_.cache.HasOwnEpoch() ||
+      !services_.devices.HasQuorum(services_.devices.GetReadySlots())) {
     return;
+  }
   std::vector<std::shared_ptr<Session>> sessions = PrepareSessions(/*is_required=*/true);
   is_pass_required_ = !sessions.empty();
   if (!is_pass_required_ && is_station_idle_) sessions = PrepareSessions(/*is_required=*/false);

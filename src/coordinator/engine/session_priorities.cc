@@ -18,6 +18,7 @@ void SessionTable::AddPriorityLoad(proto::CoordinatorLoad& load) const {
   };
   std::ranges::for_each(admitted_, add_scope);
   std::ranges::for_each(waiting_, add_scope);
+  load.set_has_waiting_job(!waiting_.empty());
   for (const auto& session : paused_) {
     load.set_session_count(load.session_count() + 1);
     load.set_reserved_block_count(load.reserved_block_count() +
@@ -56,6 +57,18 @@ void SessionTable::UpdatePauses() {
     move_sessions(paused_, admitted_);
     move_sessions(deferred_, waiting_);
   }
+}
+
+bool SessionTable::IsBlockingPeer() const {
+  bool has_waiting_peer = false;
+  for (uint32_t peer = 0; peer < peers_.GetCoordinatorCount(); ++peer) {
+    has_waiting_peer |=
+        peers_.IsResponsive(peer) && peers_.GetCoordinatorLoad(peer).has_waiting_job();
+  }
+  if (!has_waiting_peer) return false;
+  const proto::CoordinatorLoad load = GetLoad();
+  return load.reserved_block_count() > GetOwnLimit(plan_.block_capacity, 0) ||
+         load.session_count() > GetOwnLimit(plan_.session_capacity, 0);
 }
 
 bool SessionTable::EvictPausedSession() {

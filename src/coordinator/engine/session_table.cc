@@ -50,6 +50,18 @@ void SessionTable::AddJob(InferenceJob job, const text::TextCodec& codec) {
   UpdatePauses();
 }
 
+void SessionTable::AdmitInternalJob(InferenceJob job, const text::TextCodec& codec) {
+  RemoveJob(job.request_id);
+  AdmitSession(std::make_shared<Session>(std::move(job), codec));
+}
+
+bool SessionTable::HasRoomFor(const InferenceJob& job) const {
+  const proto::CoordinatorLoad load = GetLoad();
+  return waiting_.empty() && load.session_count() < GetSessionLimit() &&
+         load.reserved_block_count() + CountReservedBlocks(job.GetMaxTotalTokenCount()) <=
+             GetPromptBlockLimit();
+}
+
 void SessionTable::RemoveJob(const std::string& request_id) {
   standby_sender_.SetStandby(request_id, std::nullopt);
   const std::shared_ptr<Session> session = FindSession(request_id);
@@ -155,7 +167,7 @@ bool SessionTable::TouchCachedPrompt(const InferenceJob& job) {
 std::vector<bool> SessionTable::PrepareSessions() {
   UpdatePauses();
   AdmitWaitingSessions();
-  while (!waiting_.empty() && EvictPausedSession()) AdmitWaitingSessions();
+  while ((!waiting_.empty() || IsBlockingPeer()) && EvictPausedSession()) AdmitWaitingSessions();
   std::vector<bool> is_runnable;
   uint64_t backlog_row_count = 0;
   for (const auto& session : admitted_) {
@@ -260,6 +272,11 @@ uint32_t SessionTable::GetBlockLimit() const {
   return GetOwnLimit(plan_.block_capacity, peers_.SumCoordinatorLoads().reserved_block_count());
 }
 
+uint32_t SessionTable::GetPromptBlockLimit() const {
+  return GetOwnLimit(plan_.block_capacity, peers_.SumCoordinatorLoads().reserved_block_count() +
+                                               peers_.CountOrphanedBlocks());
+}
+
 uint32_t SessionTable::GetSessionLimit() const {
   return GetOwnLimit(plan_.session_capacity, peers_.SumCoordinatorLoads().session_count());
 }
@@ -268,9 +285,7 @@ uint32_t SessionTable::GetSessionLimit() const {
 void SessionTable::AdmitWaitingSessions() {
   if (waiting_.empty()) return;
   const uint32_t answer_block_limit = GetBlockLimit();
-  const uint32_t prompt_block_limit =
-      GetOwnLimit(plan_.block_capacity, peers_.SumCoordinatorLoads().reserved_block_count() +
-                                            peers_.CountOrphanedBlocks());
+  const uint32_t prompt_block_limit = GetPromptBlockLimit();
   const uint32_t session_limit = GetSessionLimit();
   uint32_t block_count = GetLoad().reserved_block_count();
   for (auto next = waiting_.begin();

@@ -29,6 +29,11 @@ class SessionTable {
                std::function<void()> on_runnable);
 
   void AddJob(InferenceJob job, const text::TextCodec& codec);
+  // For the engine's own jobs, which the assigner does not count and no timeout ends. They never
+  // wait for memory, because they would block the jobs behind them.
+  void AdmitInternalJob(InferenceJob job, const text::TextCodec& codec);
+  // Returns whether `job` fits beside the sessions of all owners, with no other job waiting.
+  bool HasRoomFor(const InferenceJob& job) const;
   // A pass that includes the session keeps it alive, marked as stopped.
   void RemoveJob(const std::string& request_id);
   // As RemoveJob, for a session that has its last token. Keeps its tail for a follow-up.
@@ -75,6 +80,7 @@ class SessionTable {
   std::shared_ptr<Session> FindSession(const std::string& request_id) const;
   // Returns this owner's part of a station's `capacity`, of which the peers use `peer_usage`.
   uint32_t GetOwnLimit(uint32_t capacity, uint32_t peer_usage) const;
+  uint32_t GetPromptBlockLimit() const;
   void RepeatLookups();
   void AdmitWaitingSessions();
   void AdmitSession(std::shared_ptr<Session> session);
@@ -89,6 +95,8 @@ class SessionTable {
   void AddPriorityLoad(proto::CoordinatorLoad& load) const;
   std::vector<uint32_t> ListForegroundScopes() const;  // Of the whole station.
   void UpdatePauses();
+  // Returns whether a peer's job waits for memory while this owner has more than its equal part.
+  bool IsBlockingPeer() const;
   // Releases the memory of one paused session. Returns false if it cannot.
   bool EvictPausedSession();
 

@@ -7,11 +7,11 @@ namespace codedlm::coordinator {
 
 void StallProbe::StartProbe() {
   if (std::exchange(is_running_, true)) return;
-  sessions_.AddJob({.request_id = std::string(kStallProbeRequestId),
-                    .tokens = {0},
-                    .prompt_token_count = 1,
-                    .parameters = {.max_token_count = 1}},
-                   codec_);
+  sessions_.AdmitInternalJob({.request_id = std::string(kStallProbeRequestId),
+                              .tokens = {0},
+                              .prompt_token_count = 1,
+                              .parameters = {.max_token_count = 1}},
+                             codec_);
 }
 
 void StallProbe::EndProbe() {

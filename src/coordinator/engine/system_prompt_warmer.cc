@@ -26,12 +26,12 @@ SystemPromptWarmer::SystemPromptWarmer(std::vector<TokenId> tokens, const Memory
       sessions_(sessions) {}
 
 void SystemPromptWarmer::HandleTick() {
-  if (!is_enabled_ || !sessions_.GetAdmittedSessions().empty() || sessions_.GetWaitingCount() > 0) {
+  if (!is_enabled_ || !sessions_.GetAdmittedSessions().empty() || !sessions_.HasRoomFor(job_)) {
     return;
   }
   const uint64_t tick = idle_tick_count_++;
   if (tick == 0 || (tick % kSystemPromptCheckTicks == 0 && !sessions_.TouchCachedPrompt(job_))) {
-    sessions_.AddJob(job_, codec_);
+    sessions_.AdmitInternalJob(job_, codec_);
   }
 }
 

@@ -19,7 +19,7 @@ class SystemPromptWarmer {
   SystemPromptWarmer(std::vector<TokenId> tokens, const MemoryPlan& plan, text::TextCodec codec,
                      SessionTable& sessions);
 
-  // Call only while a quorum of devices is ready.
+  // Call only while the engine can compute.
   void HandleTick();
 
  private:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/control/state/station_state.h"
+
 namespace codedlm::testing {
 namespace {
 
@@ -17,7 +19,7 @@ bool IsRightAnswer(const coordinator::RequestRecord& record, const ExpectedReque
 
 void AuditChecker::InspectReplica(coordinator::RequestLog& log) {
   if (scenario_.audit_mode == station::AuditMode::kOff) return;
-  CheckQuarantines(log.GetStationStatus());
+  CheckQuarantines(log.GetState());
   counts_["separated caches"] = log.GetAuditLedger().separation_revision > 0 ? 1 : 0;
   is_settled_ = log.CheckStoreAccess().IsOk();
   original_count_ = 0;
@@ -39,11 +41,12 @@ void AuditChecker::InspectReplica(coordinator::RequestLog& log) {
   }
 }
 
-void AuditChecker::CheckQuarantines(const coordinator::StationStatus& status) {
-  for (uint32_t id = 0; id < status.coordinators.size(); ++id) {
-    if (!status.coordinators[id].is_quarantined) continue;
+void AuditChecker::CheckQuarantines(const coordinator::StationState& state) {
+  for (uint32_t id = 0; id < kSimulatedCoordinatorCount; ++id) {
+    if (!state.IsQuarantined(id)) continue;
     counts_["quarantines"] = 1;
-    if (!scenario_.miscomputation || id != scenario_.miscomputing_id)
+    const bool is_repaired = state.GetTrustRevision(id) > 0;
+    if (!scenario_.miscomputation || id != scenario_.miscomputing_id || is_repaired)
       checker_.ReportViolation("audit", fmt::format("the honest coordinator {} is blamed", id));
   }
 }

@@ -27,7 +27,7 @@ class AuditChecker {
   const std::map<std::string_view, uint64_t>& GetCounts() const { return counts_; }
 
  private:
-  void CheckQuarantines(const coordinator::StationStatus& status);
+  void CheckQuarantines(const coordinator::StationState& state);
   void CheckAudit(const coordinator::RequestRecord& record);
 
   const Scenario& scenario_;

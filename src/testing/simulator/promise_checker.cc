@@ -168,7 +168,8 @@ void PromiseChecker::CheckError(size_t index, const Status& status) {
   }
 }
 
-void PromiseChecker::RecordJob(uint32_t coordinator_id, const coordinator::InferenceJob& job) {
+void PromiseChecker::RecordJob(uint32_t coordinator_id, const coordinator::InferenceJob& job,
+                               bool is_fault_known) {
   // A job may start before its request is acknowledged, so its id is not known yet.
   const auto request = std::find_if(requests_.begin(), requests_.end(), [&](const auto& candidate) {
     const coordinator::RequestSpec& spec = candidate.expected.spec;
@@ -177,7 +178,12 @@ void PromiseChecker::RecordJob(uint32_t coordinator_id, const coordinator::Infer
   CODEDLM_CHECK(request != requests_.end());
   if (job.tokens.size() > job.prompt_token_count) ++resumed_job_count_;
   ++request->job_count;
-  jobs_[{coordinator_id, job.request_id}] = {static_cast<size_t>(request - requests_.begin())};
+  const std::span answer = std::span(job.tokens).subspan(job.prompt_token_count);
+  const bool has_right_start =
+      std::ranges::mismatch(answer, request->expected.answer).in1 == answer.end();
+  jobs_[{coordinator_id, job.request_id}] = {
+      .request_index = static_cast<size_t>(request - requests_.begin()),
+      .must_be_exact = !has_miscomputation_ || (is_fault_known && has_right_start)};
 }
 
 void PromiseChecker::CheckGeneratedToken(uint32_t coordinator_id,
@@ -188,7 +194,8 @@ void PromiseChecker::CheckGeneratedToken(uint32_t coordinator_id,
   requests_[job.request_index].is_waiting_for_turn = false;
   if (token.answer_index == 0)
     CheckCacheIsolation(job.request_index, token.cached_prompt_token_count);
-  if (has_miscomputation_) return;
+  if (!job.must_be_exact) return;
+  post_detection_token_count_ += has_miscomputation_ ? 1 : 0;
   if (token.answer_index >= expected.answer.size() ||
       token.token != expected.answer[token.answer_index]) {
     ReportViolation("P1", fmt::format("coordinator {} generated a wrong token {} for request {}",
@@ -251,7 +258,10 @@ void PromiseChecker::CheckCacheIsolation(size_t index, uint32_t cached_token_cou
 void PromiseChecker::CheckEngineStatus(uint32_t coordinator_id,
                                        const coordinator::GeneratorStatus& status) {
   for (const coordinator::JobProgress& job : status.prefilling_jobs) {
-    if (job.request_id == coordinator::kStallProbeRequestId) continue;
+    if (job.request_id == coordinator::kStallProbeRequestId ||
+        job.request_id == coordinator::kSystemPromptRequestId) {
+      continue;
+    }
     RequestHistory& request = requests_[jobs_.at({coordinator_id, job.request_id}).request_index];
     request.is_waiting_for_turn = !job.has_turn;
     if (job.total_token_count == request.expected.spec.prompt.size()) {

@@ -78,7 +78,10 @@ class PromiseChecker {
   void RecordHealing() { healed_request_count_ = requests_.size(); }
 
   // What engines do.
-  void RecordJob(uint32_t coordinator_id, const coordinator::InferenceJob& job);
+  // `is_fault_known` means that the owner's mirror has shown the quarantine or the replacement of
+  // the board that miscomputes. No token of the job may then depend on that board's data.
+  void RecordJob(uint32_t coordinator_id, const coordinator::InferenceJob& job,
+                 bool is_fault_known = false);
   void CheckGeneratedToken(uint32_t coordinator_id, const coordinator::GeneratedToken& token,
                            QuorumAuditor& auditor);
   // Under Profile::kDeviceFaults, no coordinator may be demoted.
@@ -94,6 +97,8 @@ class PromiseChecker {
                        const DeviceSet& required_devices = {});
   // Those that any replica has shown.
   const DeviceSet& GetExcludedDevices() const { return excluded_devices_; }
+  // The tokens that were generated, and checked, after a miscomputation was known.
+  uint64_t GetPostDetectionTokenCount() const { return post_detection_token_count_; }
   uint64_t GetResumedJobCount() const { return resumed_job_count_; }
   // The prompt tokens that only the cache of another user can have supplied.
   uint64_t GetSharedTokenCount() const { return shared_token_count_; }
@@ -112,6 +117,7 @@ class PromiseChecker {
   };
   struct JobHistory {
     size_t request_index = 0;
+    bool must_be_exact = true;
     std::optional<TimePoint> token_time;
   };
 
@@ -132,6 +138,7 @@ class PromiseChecker {
   DeviceSet accused_devices_;
   DeviceSet excluded_devices_;
   uint64_t resumed_job_count_ = 0;
+  uint64_t post_detection_token_count_ = 0;
   uint64_t demotion_count_ = 0;
   uint64_t shared_token_count_ = 0;
   std::string violation_;

@@ -203,6 +203,30 @@ void AddAudits(ScenarioRandom& random, Scenario& scenario) {
   if (scenario.seed % 5 == 0) scenario.disk_cache_limits = {1U << 30, 1U << 30, 1h};
 }
 
+Scenario GenerateRepairScenario(uint64_t seed) {
+  ScenarioRandom random(seed);
+  Scenario scenario = GenerateScenario(kFirstAuditSeed + random.DrawBelow(1'000'000'000));
+  // The repair's restarts can coincide with the fault of another coordinator.
+  if (scenario.profile == Profile::kWithinBudget || scenario.profile == Profile::kLongOutage) {
+    if (scenario.profile == Profile::kLongOutage) scenario.faults.clear();
+    scenario.profile = Profile::kBeyondBudget;
+  }
+  scenario.miscomputation = random.DrawChoice(
+      {Miscomputation::kAlways, Miscomputation::kAlways, Miscomputation::kCacheBlocks});
+  scenario.has_system_prompt = random.DrawBoolean(0.7);
+  const std::vector<TokenId>& prompt = scenario.requests.front().prompt;
+  const size_t length = random.DrawChoice({40U, 130U, kMaxPrefixLength});
+  scenario.shared_prefix.assign(prompt.begin(), prompt.begin() + std::min(length, prompt.size()));
+  if (random.DrawBoolean(0.5)) scenario.disk_cache_limits = {1U << 30, 1U << 30, 1h};
+  CoordinatorRepair& repair = scenario.repair.emplace();
+  repair.replaces_board = random.DrawBoolean(0.6);
+  repair.awaits_quarantine = !repair.replaces_board || random.DrawBoolean(0.4);
+  repair.delay = random.DrawTime(2 * kActivePeriod);
+  repair.overlap = random.DrawChoice<Duration>({0s, 2s});
+  repair.peer_store_delay = random.DrawChoice<Duration>({0s, 4s});
+  return scenario;
+}
+
 double ConvertToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
@@ -239,11 +263,20 @@ std::string DescribeFault(const Fault& fault) {
                         : text;
 }
 
+std::string DescribeRepair(const CoordinatorRepair& repair) {
+  return fmt::format("  it is {} {:.3f} s after {}; overlap {} s, store delay of a peer {} s\n",
+                     repair.replaces_board ? "replaced" : "repaired",
+                     ConvertToSeconds(repair.delay),
+                     repair.awaits_quarantine ? "its quarantine" : "the start", repair.overlap / 1s,
+                     repair.peer_store_delay / 1s);
+}
+
 }  // namespace
 
 Scenario GenerateScenario(uint64_t seed) {
   if (seed >= kFirstLayerDescriptionSeed) return GenerateLayerDescriptionScenario(seed);
   if (seed >= kFirstDiskCacheSeed) return GenerateDiskCacheScenario(seed);
+  if (seed >= kFirstRepairSeed && seed < kFirstAuditSeed) return GenerateRepairScenario(seed);
   ScenarioRandom random(seed);
   Scenario scenario{
       .seed = seed,
@@ -318,6 +351,8 @@ std::string DescribeScenario(const Scenario& scenario) {
     text += fmt::format("  c{} miscomputes: {}\n", scenario.miscomputing_id,
                         kMiscomputationNames[static_cast<size_t>(*scenario.miscomputation)]);
   }
+  if (scenario.has_system_prompt) text += "  the shared tokens are the system prompt\n";
+  if (scenario.repair) text += DescribeRepair(*scenario.repair);
   if (scenario.board_failure_timeout) {
     text += fmt::format("  board failure timeout {} s, {} spares\n",
                         *scenario.board_failure_timeout / 1s, scenario.spare_count);

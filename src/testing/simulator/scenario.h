@@ -114,6 +114,18 @@ struct PlannedRequest {
   sampling::SamplingParameters sampling;
 };
 
+// What a technician does about the coordinator that miscomputes.
+struct CoordinatorRepair {
+  // Otherwise the cause is removed, and the coordinator restarts and is released.
+  bool replaces_board = false;
+  bool awaits_quarantine = true;  // Only a replacement can precede the detection.
+  Duration delay{};               // From the quarantine, or else from the start.
+  Duration overlap{};             // A replaced board runs for this long after the approval.
+  // If positive, the delay starts with a power cut of that coordinator and of the next one, whose
+  // store member then starts this much later.
+  Duration peer_store_delay{};
+};
+
 // With this many blocks, no request of a scenario waits for memory.
 inline constexpr uint32_t kAmpleBlockCount = 1000;
 
@@ -147,11 +159,16 @@ struct Scenario {
   uint32_t spare_count = 0;
   bool is_last_spare_secured = false;
   station::AuditMode audit_mode = station::AuditMode::kOff;
-  // Of one coordinator, from its start on. The final healing does not end it.
+  // Of one coordinator, from its start on. Only `repair` ends it.
   std::optional<Miscomputation> miscomputation;
   uint32_t miscomputing_id = 0;
+  std::optional<CoordinatorRepair> repair;
+  bool has_system_prompt = false;  // Idle coordinators then compute `shared_prefix`.
 };
 
+// From this seed until the next range, a scenario is one of that range with a system prompt, and
+// with a coordinator that miscomputes until it is repaired or replaced.
+inline constexpr uint64_t kFirstRepairSeed = 3'000'000'000;
 // From this seed until the next range, answers are audited, and three in four scenarios have a
 // coordinator that miscomputes.
 inline constexpr uint64_t kFirstAuditSeed = 4'000'000'000;

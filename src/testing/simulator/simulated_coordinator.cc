@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "coordinator/control/log/gated_store.h"
+#include "coordinator/control/state/station_state.h"
 #include "coordinator/remediation/code_switch_gate.h"
 #include "coordinator/rounds/tick.h"
 #include "coordinator_node/generator_bridge.h"
@@ -87,7 +88,8 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
                             process.self_check_.MakeGate(loop, /*is_urgent=*/true),
                             process.failures_};
       if (const Scenario& scenario = process.environment_.scenario;
-          scenario.miscomputation && scenario.miscomputing_id == process.machine_.id_) {
+          scenario.miscomputation && scenario.miscomputing_id == process.machine_.id_ &&
+          !process.machine_.is_repaired_) {
         options.filter_products = MakeMiscomputingFilter(
             *scenario.miscomputation, process.environment_.scheduler.GetRandom().DrawBits());
       }
@@ -139,6 +141,7 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
     const coordinator::EngineOptions& engine_options = instance_->setup.options;
     return {.coordinator_id = machine_.id_,
             .coordinator_count = kSimulatedCoordinatorCount,
+            .generation = machine_.generation_,
             .device_count = engine_options.code.GetDeviceCount(),
             .model_digest = engine_options.model.GetDigest(),
             .random_seed =
@@ -193,7 +196,10 @@ class SimulatedCoordinator::Process final : private coordinator::Generator,
   }
 
   void StartJob(coordinator::InferenceJob job) override {
-    environment_.checker.RecordJob(machine_.id_, job);
+    const coordinator::StationState& state = log_->GetState();
+    const uint32_t faulty_id = environment_.scenario.miscomputing_id;
+    environment_.checker.RecordJob(
+        machine_.id_, job, state.IsQuarantined(faulty_id) || state.GetTrustRevision(faulty_id) > 0);
     if (instance_) instance_->engine.StartJob(std::move(job));
   }
   void StopJob(std::string request_id) override {
@@ -281,6 +287,16 @@ void SimulatedCoordinator::SetPaused(bool is_paused) {
   for (SimulatedLoop* loop : {&engine_loop_, &control_loop_}) {
     is_paused ? loop->PauseTasks() : loop->ResumeTasks();
   }
+}
+
+void SimulatedCoordinator::RepairBoard(uint32_t generation) {
+  const bool was_running = IsRunning();
+  KillProcess();
+  is_repaired_ = true;
+  SetGeneration(generation);
+  if (generation > 0) failure_count_ = 0;
+  if (generation > 0 && cache_directory_ != nullptr) cache_directory_->files.clear();
+  if (was_running) StartProcess();
 }
 
 void SimulatedCoordinator::FlipBit() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -57,6 +58,11 @@ class SimulatedCoordinator {
   void KillProcess();
   bool IsRunning() const { return process_ != nullptr; }
   void SetPaused(bool is_paused);
+  // Applies from the next start of the process.
+  void SetGeneration(uint32_t generation) { generation_ = std::max(generation_, generation); }
+  // Ends the miscomputation, and restarts a running process. A positive `generation` is that of
+  // another board, with an empty disk.
+  void RepairBoard(uint32_t generation);
   // Flips one bit in a random kind of the running process's long-lived memory.
   void FlipBit();
   // The running process then computes wrong tokens and accuses an honest device, until a check of
@@ -80,6 +86,8 @@ class SimulatedCoordinator {
   SimulatedLoop control_loop_;
   coordinator::GeneratorStatus engine_status_;
   uint32_t failure_count_ = 0;  // On the disk.
+  uint32_t generation_ = 0;
+  bool is_repaired_ = false;
   std::unique_ptr<Process> process_;
 };
 

@@ -125,6 +125,8 @@ const EngineSetup& SimulatedStation::GetEngineSetup(uint32_t data_shard_count) {
        .shared_prefixes = {scenario_.shared_prefix},
        .secret = secret,
        .memory_plan = MakeScenarioMemoryPlan(scenario_, model_.GetConfig(), code, memory_limits_),
+       .system_prompt =
+           scenario_.has_system_prompt ? scenario_.shared_prefix : std::vector<TokenId>(),
        .write_evidence = std::bind_front(&SimulatedStation::CheckEvidence, this),
        .tuning = scenario_.tuning,
        .archive = {.limits = scenario_.disk_cache_limits.value_or(disk_cache::Limits())}}};
@@ -189,6 +191,7 @@ void SimulatedStation::InstallSpares(const std::vector<coordinator::AdmissionRec
       for (Fault& fault : active_faults_) fault.targets &= ~(NodeMask{1} << node);
       if (admission.is_coordinator) {
         coordinators_[id].KillProcess();
+        coordinators_[id].SetGeneration(admission.generation);
       } else if (admission.generation > devices_[id].GetGeneration()) {
         ReplaceBoard(id, admission.generation, admission.key_fingerprint);
       }

@@ -12,6 +12,7 @@
 #include "testing/simulator/audit_checker.h"
 #include "testing/simulator/fault_schedule.h"
 #include "testing/simulator/simulated_client.h"
+#include "testing/simulator/simulated_technician.h"
 
 namespace codedlm::testing {
 namespace {
@@ -128,6 +129,7 @@ class Simulation {
       const coordinator::StationStatus status = api.log.GetStationStatus();
       checker_.CheckExclusions(status);
       audit_checker_.InspectReplica(api.log);
+      technician_.InspectReplica(api.log);
       is_pause_reported_ = !status.pause_reason.empty();
       RecordRemediation(status, api.log.GetAdmissions());
       station_.InstallSpares(api.log.GetAdmissions());
@@ -140,6 +142,7 @@ class Simulation {
     checker_.CheckProbations(status, admissions);
     EventCounts counts{{"re-encodings", status.maintenance.code_changes.size()}};
     for (const coordinator::AdmissionRecord& admission : admissions) {
+      if (admission.is_coordinator && admission.key_fingerprint.empty()) continue;
       ++counts[admission.key_fingerprint.empty() ? "probations"
                : admission.is_coordinator        ? "coordinator takeovers"
                                                  : "device takeovers"];
@@ -241,8 +244,19 @@ class Simulation {
              std::ranges::all_of(has_configured_code_, std::identity());
     });
 
-    // The new request reuses whatever is left of the first one's cache.
     checker_.RecordHealing();
+    RunProbeRequest();
+    if (scenario_.repair) {
+      RequireWithin(kCompletionTimeout, "liveness", "the repair did not end",
+                    [&] { return !technician_.IsWorking() && station_.AreAllDevicesReady(); });
+      RunProbeRequest();
+    }
+    RequireWithin(kCompletionTimeout, "liveness", "engines did not release finished jobs",
+                  [&] { return !technician_.IsWorking() && station_.AreAllEnginesIdle(); });
+  }
+
+  // The new request reuses whatever is left of the first one's cache.
+  void RunProbeRequest() {
     AddClient(checker_.AddRequest(MakeProbeRequest(checker_.GetExpectedRequest(0))),
               ClientKind::kNormal, {});
     RequireWithin(kCompletionTimeout, "liveness", "a new request did not finish",
@@ -251,8 +265,6 @@ class Simulation {
       return scenario_.audit_mode == station::AuditMode::kOff ||
              audit_checker_.IsSettled(clients_.size());
     });
-    RequireWithin(kCompletionTimeout, "liveness", "engines did not release finished jobs",
-                  [&] { return station_.AreAllEnginesIdle(); });
   }
 
   static ExpectedRequest MakeProbeRequest(ExpectedRequest request) {
@@ -360,6 +372,8 @@ class Simulation {
     counts["restarted inputs without a liar"] = has_liar ? 0 : counts["restarted inputs"];
     station_.GetCacheDisks().CountEvents(counts);
     counts["demotions"] = checker_.GetDemotionCount();
+    counts["tokens after a detection"] = checker_.GetPostDetectionTokenCount();
+    counts["repaired coordinators"] = technician_.IsDone() ? 1 : 0;
     counts["resumed answers"] = checker_.GetResumedJobCount();
     counts["tokens cached for other users"] = checker_.GetSharedTokenCount();
     counts["5-bit tokens"] = scenario_.weight_bits == 5 ? counts["checked tokens"] : 0;
@@ -375,6 +389,7 @@ class Simulation {
   AuditChecker audit_checker_{scenario_, checker_};
   std::deque<SimulatedClient> clients_;
   SimulatedStation station_;
+  SimulatedTechnician technician_{scheduler_, scenario_, station_};
   uint32_t inspected_id_ = 0;
   bool is_healed_ = false;
   bool is_pause_reported_ = false;  // By the replica that was inspected last.

@@ -42,6 +42,17 @@ class SimulatorTest : public ::testing::Test {
       EXPECT_GT(result.counts[event], 0) << event;
   }
 
+  // Any change of the engine changes the order of a seed's events, so a known issue is sought in
+  // the seed's scenario under several orders.
+  void ExpectKnownViolation(uint64_t seed, std::string_view expected_text) const {
+    Scenario scenario = GenerateScenario(seed);
+    for (int attempt = 0; attempt < 100; ++attempt, ++scenario.seed) {
+      if (simulator_.RunScenario(scenario).violation.find(expected_text) != std::string::npos)
+        return;
+    }
+    ADD_FAILURE() << "the scenario of seed " << seed << " no longer gives: " << expected_text;
+  }
+
   const Simulator simulator_;
 };
 
@@ -225,24 +236,15 @@ TEST_F(SimulatorTest, PromptRunsAlthoughItsBlocksNeverBecomeResidentTogether) {
     EXPECT_EQ(simulator_.RunScenario(GenerateScenario(seed)).violation, "") << "seed " << seed;
 }
 
-// After a power cut, a quorum of the blocks' shares needs a device that withholds them.
-TEST_F(SimulatorTest, KnownIssueRepairWaitsForAWithheldShareUntilTheRefusal) {
-  EXPECT_THAT(simulator_.RunScenario(GenerateScenario(20'460'001'919)).violation,
-              ::testing::HasSubstr("fewer than 5 devices are storing the attention cache"));
-}
-
 // More than f devices lie so that some rounds succeed, but no answer advances.
 TEST_F(SimulatorTest, KnownIssueRepeatedRecomputationsAreNoPauseOfTheStation) {
-  for (const uint64_t seed : {460'003'691ULL, 20'460'004'424ULL}) {
-    EXPECT_THAT(simulator_.RunScenario(GenerateScenario(seed)).violation,
-                ::testing::HasSubstr("the station reports no pause"));
-  }
+  for (const uint64_t seed : {460'003'691ULL, 20'460'004'424ULL})
+    ExpectKnownViolation(seed, "the station reports no pause");
 }
 
 // Seven of nine devices are excluded, and coordinator 1 is in quarantine.
 TEST_F(SimulatorTest, KnownIssueQuarantineHidesThePauseOfTheStation) {
-  EXPECT_THAT(simulator_.RunScenario(GenerateScenario(40'460'001'982)).violation,
-              ::testing::HasSubstr("the station reports no pause"));
+  ExpectKnownViolation(40'460'001'982, "the station reports no pause");
 }
 
 TEST_F(SimulatorTest, RemediationLosesNothingUnderAnyOtherFault) {
@@ -257,6 +259,12 @@ TEST_F(SimulatorTest, AuditsFlagEveryWrongAnswerAndBlameNoHonestCoordinator) {
   std::iota(seeds.begin(), seeds.end(), kFirstAuditSeed);
   RunSeeds(seeds, {"passed audits", "failed audits", "passed corrections", "quarantines",
                    "separated caches"});
+}
+
+TEST_F(SimulatorTest, NothingDependsOnAFaultyBoardAfterItsQuarantineOrReplacement) {
+  std::vector<uint64_t> seeds(std::max<uint64_t>(kSeedsPerProfile / 2, 30));
+  std::iota(seeds.begin(), seeds.end(), kFirstRepairSeed);
+  RunSeeds(seeds, {"quarantines", "repaired coordinators", "tokens after a detection"});
 }
 
 TEST_F(SimulatorTest, SeedsReplayExactly) {

@@ -92,36 +92,35 @@ bool CanAudit(const CoordinatorView& view, const RequestRecord& request) {
          (view.is_usable || view.IsImpaired());
 }
 
-void PurgeBlocks(uint32_t id, const VerdictContext& context, AuditLedger& ledger) {
-  CoordinatorStanding& standing = ledger.standings[id];
-  ++standing.purge_count;
-  standing.failure_count = std::max(standing.failure_count, context.failure_counts[id]) + 1;
-}
-
-bool HasProvenFault(uint32_t id, const VerdictContext& context, const AuditLedger& ledger) {
-  const auto standing = ledger.standings.find(id);
-  return standing != ledger.standings.end() &&
-         standing->second.fault_revision > context.trust_revisions[id];
-}
-
-// Returns whether a board that is in quarantine, or was replaced or released since, is a suspect.
-bool IsExplained(uint64_t suspect_mask, const VerdictContext& context, const AuditLedger& ledger) {
+void PurgeBlocks(uint64_t mask, const VerdictContext& context, AuditLedger& ledger) {
   for (uint32_t id = 0; id < context.trust_revisions.size(); ++id) {
-    if ((suspect_mask & MakeProducerMask(id)) != 0 &&
-        (HasProvenFault(id, context, ledger) ||
-         context.submission_revision <= context.trust_revisions[id])) {
-      return true;
+    if ((mask & MakeProducerMask(id)) == 0) continue;
+    CoordinatorStanding& standing = ledger.standings[id];
+    ++standing.purge_count;
+    standing.failure_count = std::max(standing.failure_count, context.failure_counts[id]) + 1;
+  }
+}
+
+// Returns the coordinators that a verdict cannot blame: those that are in quarantine, or were
+// replaced or released since the submission.
+uint64_t FindUnblamableCoordinators(const VerdictContext& context, const AuditLedger& ledger) {
+  uint64_t mask = 0;
+  for (uint32_t id = 0; id < context.trust_revisions.size(); ++id) {
+    const auto standing = ledger.standings.find(id);
+    const store::Revision trust_revision = context.trust_revisions[id];
+    if (context.submission_revision <= trust_revision ||
+        (standing != ledger.standings.end() && standing->second.fault_revision > trust_revision)) {
+      mask |= MakeProducerMask(id);
     }
   }
-  return false;
+  return mask;
 }
 
 void QuarantineCoordinators(uint64_t mask, std::string_view action, const VerdictContext& context,
                             AuditLedger& ledger) {
+  mask &= ~FindUnblamableCoordinators(context, ledger);
   for (uint32_t id = 0; id < context.trust_revisions.size(); ++id) {
-    if ((mask & MakeProducerMask(id)) == 0 || IsExplained(MakeProducerMask(id), context, ledger))
-      continue;
-    PurgeBlocks(id, context, ledger);
+    if ((mask & MakeProducerMask(id)) == 0) continue;
     ledger.standings[id].fault_revision = context.submission_revision;
     ledger.standings[id].fault_reason = fmt::format("{} request {}", action, context.request_id);
     ledger.separated_answer_count = 0;
@@ -201,10 +200,14 @@ Verdict DecideVerdict(const RequestRecord& request, uint64_t auditor_mask) {
     has_objection |= IsVote(report) && report.finding != Finding::kConfirmed;
   }
   if (auditor_mask != 0) return {};
-  return {.state = has_objection ? AuditState::kFailed : AuditState::kSkipped};
+  if (!has_objection) return {.state = AuditState::kSkipped};
+  return {.state = AuditState::kFailed,
+          .unconfirmed_mask = FindProducers(request, request.answer.size())};
 }
 
 void ApplyVerdict(const Verdict& verdict, const VerdictContext& context, AuditLedger& ledger) {
+  PurgeBlocks(verdict.outvoted_mask | verdict.suspect_mask | verdict.unconfirmed_mask, context,
+              ledger);
   QuarantineCoordinators(verdict.outvoted_mask, "two coordinators contradict its audit of", context,
                          ledger);
   if (verdict.state == AuditState::kPassed && ledger.separated_answer_count > 0 &&
@@ -215,9 +218,10 @@ void ApplyVerdict(const Verdict& verdict, const VerdictContext& context, AuditLe
   ++ledger.failed_audit_count;
   if (std::has_single_bit(verdict.suspect_mask))
     return QuarantineCoordinators(verdict.suspect_mask, "it has miscomputed", context, ledger);
-  if (verdict.suspect_mask == 0 || IsExplained(verdict.suspect_mask, context, ledger)) return;
-  for (uint32_t id = 0; id < context.trust_revisions.size(); ++id) {
-    if ((verdict.suspect_mask & MakeProducerMask(id)) != 0) PurgeBlocks(id, context, ledger);
+  // A separation only serves to find the faulty suspect.
+  if (verdict.suspect_mask == 0 ||
+      (verdict.suspect_mask & FindUnblamableCoordinators(context, ledger)) != 0) {
+    return;
   }
   ledger.separated_answer_count = kSeparatedAnswerCount;
   ledger.separation_revision = context.current_revision;

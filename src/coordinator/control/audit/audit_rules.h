@@ -35,8 +35,9 @@ struct Verdict {
   AuditState state = AuditState::kPending;
   // For kFailed: the report on which two coordinators agree, if any.
   std::optional<AuditReport> agreed_report;
-  uint64_t outvoted_mask = 0;  // Auditors whose report two others contradict.
-  uint64_t suspect_mask = 0;   // At least one of them has made the answer wrong.
+  uint64_t outvoted_mask = 0;     // Auditors whose report two others contradict.
+  uint64_t suspect_mask = 0;      // At least one of them has made the answer wrong.
+  uint64_t unconfirmed_mask = 0;  // The producers of a failed answer without an agreed report.
 };
 
 // `auditor_mask` has the coordinators that may still report, also those that are down.

@@ -166,7 +166,31 @@ TEST(AuditRulesTest, NeitherAPeerStationNorAFormerBoardGetsACoordinatorBlamed) {
   VerdictContext context = MakeContext();
   context.trust_revisions[2] = context.submission_revision + 1;
   ApplyVerdict({.state = AuditState::kFailed, .suspect_mask = 0b100}, context, ledger);
-  EXPECT_EQ(ledger, AuditLedger{.failed_audit_count = 2});
+  EXPECT_EQ(
+      ledger,
+      (AuditLedger{
+          .standings = {{2, {.purge_count = 1, .failure_count = context.failure_counts[2] + 1}}},
+          .failed_audit_count = 2}));
+}
+
+TEST(AuditRulesTest, FailureBesideAQuarantinedSuspectPurgesAllSuspectsAndSeparatesNoCaches) {
+  AuditLedger ledger;
+  ApplyVerdict({.state = AuditState::kFailed, .suspect_mask = 0b001}, MakeContext(), ledger);
+  ApplyVerdict({.state = AuditState::kFailed, .suspect_mask = 0b011}, MakeContext(), ledger);
+  EXPECT_EQ(ledger.standings[0].purge_count, 2);
+  EXPECT_EQ(ledger.standings[1].purge_count, 1);
+  EXPECT_EQ(ledger.standings[1].fault_revision, 0);
+  EXPECT_EQ(ledger.separated_answer_count, 0);
+}
+
+TEST(AuditRulesTest, FailureWithoutAnAgreedReportPurgesTheProducersAndBlamesNobody) {
+  RequestRecord request = MakeAnswer();
+  request.audit.reports = {{0, MakeReport(Finding::kConfirmed, 3)},
+                           {1, MakeReport(Finding::kWrongToken, 1)}};
+  AuditLedger ledger;
+  ApplyVerdict(DecideVerdict(request, 0b011), MakeContext(), ledger);
+  EXPECT_EQ(ledger, (AuditLedger{.standings = {{0, {.purge_count = 1, .failure_count = 1}}},
+                                 .failed_audit_count = 1}));
 }
 
 }  // namespace

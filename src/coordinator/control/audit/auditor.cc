@@ -40,6 +40,25 @@ bool IsNewReport(const RequestEntry& entry, uint32_t coordinator_id, const Audit
           (entry.IsWithheld() && report.matched_token_count > stored.matched_token_count));
 }
 
+// Each purge, release and replacement raises the epoch of its coordinator.
+std::vector<uint64_t> ListCacheEpochs(const RequestLogOptions& options, const StationState& state) {
+  std::vector<uint64_t> epochs(options.coordinator_count, FailureCounts::kNoEpoch);
+  const auto& standings = state.GetAuditLedger().standings;
+  for (uint32_t id = 0; id < epochs.size(); ++id) {
+    if (state.IsQuarantined(id)) continue;
+    epochs[id] = FailureCounts::kInitialEpoch + state.GetTrustRevision(id) +
+                 (standings.contains(id) ? standings.at(id).purge_count : 0);
+  }
+  // A replaced board that still runs must not take the epoch of its successor.
+  for (const AdmissionRecord& admission : state.GetAdmissions()) {
+    if (admission.is_coordinator && admission.node_id == options.coordinator_id &&
+        admission.generation > options.generation) {
+      epochs[options.coordinator_id] = FailureCounts::kNoEpoch;
+    }
+  }
+  return epochs;
+}
+
 }  // namespace
 
 Auditor::Auditor(const RequestLogOptions& options, EventLoop& loop, store::KeyValueStore& store,
@@ -89,8 +108,8 @@ AuditSummary Auditor::GetSummary() const {
 
 void Auditor::ApplyLedger() {
   const StationState& state = mirror_.GetState();
-  // Before the purge, so that no peer's data replaces the purged blocks.
-  options_.self_check_failures->SetDistrustedMask(
+  options_.self_check_failures->ApplyLedger(
+      ListCacheEpochs(options_, state),
       state.GetAuditLedger().separated_answer_count > 0 ? UINT32_MAX : state.GetQuarantinedMask());
   for (const auto& [id, standing] : state.GetAuditLedger().standings)
     options_.self_check_failures->RaiseCount(id, standing.failure_count);

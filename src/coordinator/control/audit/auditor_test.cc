@@ -197,6 +197,8 @@ TEST_F(AuditorTest, FaultyOwnerIsQuarantinedUntilTheAdministratorReleasesIt) {
   EXPECT_EQ(ListQuarantinedIds(), std::vector<uint32_t>{0});
   EXPECT_EQ(engines_[1].failures->GetCount(0), 1);
   EXPECT_TRUE(engines_[1].failures->IsDistrusted(0));
+  for (const FakeEngine& engine : engines_)
+    EXPECT_EQ(engine.failures->GetEpoch(0), FailureCounts::kNoEpoch);
   EXPECT_EQ(GetLog(1).GetStationStatus().coordinators[0].self_check_failure_count, 0);
   EXPECT_EQ(AwaitReply(StartSubmission(0, spec)).GetStatus().GetCode(), StatusCode::kUnavailable);
   // An impaired coordinator would get the requests of paused ones.
@@ -219,6 +221,26 @@ TEST_F(AuditorTest, FaultyOwnerIsQuarantinedUntilTheAdministratorReleasesIt) {
               }).IsOk());
   EXPECT_THAT(ListQuarantinedIds(), IsEmpty());
   EXPECT_FALSE(engines_[1].failures->IsDistrusted(0));
+  EXPECT_GT(engines_[1].failures->GetEpoch(0), FailureCounts::kInitialEpoch);
+}
+
+TEST_F(AuditorTest, OnlyTheSuccessorOfAReplacedBoardGetsItsNewEpoch) {
+  StartAuditingStation();
+  EXPECT_EQ(engines_[1].failures->GetEpoch(0), FailureCounts::kInitialEpoch);
+  ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
+                GetLog(1).AddAdmissions({{.is_coordinator = true, .generation = 1}}, on_done);
+              }).IsOk());
+  RunFor(1);
+  const uint64_t epoch = engines_[1].failures->GetEpoch(0);
+  EXPECT_GT(epoch, FailureCounts::kInitialEpoch);
+  EXPECT_EQ(engines_[0].failures->GetEpoch(0), FailureCounts::kNoEpoch);
+  EXPECT_EQ(engines_[0].failures->GetEpoch(1), FailureCounts::kInitialEpoch);
+  KillReplica(0);
+  options_.generation = 1;
+  StartAuditingReplica(0);
+  EXPECT_FALSE(engines_[0].failures->HasLedger());
+  RunFor(5);
+  EXPECT_EQ(engines_[0].failures->GetEpoch(0), epoch);
 }
 
 TEST_F(AuditorTest, OtherAnswersOfAFaultyCoordinatorOvertakeTheBacklog) {
