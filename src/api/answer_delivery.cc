@@ -96,8 +96,8 @@ class AnswerStream final : public SlicedWriter {
     const size_t index = formatter_.GetTokenCount();
     if (serializer_) {
       WriteChunkPart({});
-    } else if (!continuation_update_.empty()) {
-      WriteText(std::exchange(continuation_update_, {}));
+    } else if (continuation_update_ && (dialect_ ? event_count_ : index) >= first_token_index_) {
+      WriteContinuationUpdate();
     } else if (dialect_) {
       return WriteNextEvents() || WriteChangedState();
     } else if (index < std::min(first_token_index_, committed_token_count_)) {
@@ -142,6 +142,7 @@ class AnswerStream final : public SlicedWriter {
   }
 
   void WriteEvent(const Json& event) {
+    WriteContinuationUpdate();
     WriteText(fmt::format("id: {}\nevent: {}\ndata: {}\n\n", event_count_,
                           event["type"].get<std::string>(), FormatJson(event)));
   }
@@ -163,10 +164,13 @@ class AnswerStream final : public SlicedWriter {
 
   // A client that does not read gets one larger update later.
   void UpdateContinuation() {
-    if (!continuation_ || !continuation_update_.empty() || FindOutcomeError(*request_)) return;
-    if (const std::optional<Json> update = continuation_->TakeUpdate(*request_)) {
-      continuation_update_ = fmt::format(": continuation {}\n", FormatJson(*update));
-    }
+    if (continuation_ && !FindOutcomeError(*request_))
+      continuation_->AddUpdate(*request_, continuation_update_);
+  }
+
+  void WriteContinuationUpdate() {
+    if (const std::optional<Json> update = std::exchange(continuation_update_, std::nullopt))
+      WriteText(fmt::format(": continuation {}\n", FormatJson(*update)));
   }
 
   void StartChunk(size_t end_index) {
@@ -262,7 +266,9 @@ class AnswerStream final : public SlicedWriter {
   coordinator::RequestProgress progress_;
   coordinator::RequestProgress written_progress_;
   std::optional<ContinuationWriter> continuation_;
-  std::string continuation_update_;  // Precedes the tokens that it covers.
+  // Precedes the tokens that it covers. It replaces the client's continuation, so it waits until it
+  // covers those of earlier connections.
+  std::optional<Json> continuation_update_;
   PeriodicTimer keep_alive_timer_;
   coordinator::Subscription subscription_;
 };

@@ -84,6 +84,16 @@ std::optional<Json> ContinuationWriter::TakeUpdate(const coordinator::RequestRec
   return update;
 }
 
+void ContinuationWriter::AddUpdate(const coordinator::RequestRecord& request,
+                                   std::optional<Json>& unsent_update) {
+  std::optional<Json> update = TakeUpdate(request);
+  if (!update) return;
+  if (!unsent_update) unsent_update = Json{{"token_ids", Json::array()}};
+  for (const Json& token : (*update)["token_ids"]) (*unsent_update)["token_ids"].push_back(token);
+  update->erase("token_ids");
+  unsent_update->update(*update);
+}
+
 Result<Continuation> ParseContinuation(std::string_view body) {
   CODEDLM_ASSIGN_OR_RETURN(const Json object, ParseJsonObject(body));
   CODEDLM_ASSIGN_OR_RETURN(const std::string ticket_bytes, ReadBase64Member(object, "ticket"));

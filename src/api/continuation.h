@@ -32,6 +32,8 @@ class ContinuationWriter {
 
   // Returns nullopt if the earlier updates cover `request`. Its answer must be a whole revision's.
   std::optional<Json> TakeUpdate(const coordinator::RequestRecord& request);
+  // Merges the result of TakeUpdate into `unsent_update`.
+  void AddUpdate(const coordinator::RequestRecord& request, std::optional<Json>& unsent_update);
 
  private:
   std::shared_ptr<const ContinuationSigner> signer_;

@@ -60,6 +60,16 @@ TEST_F(ContinuationTest, MergedUpdatesRestoreTheRequestWithoutItsUserAndItsLastT
   EXPECT_THAT(spec.continued_answer->station_names, ::testing::ElementsAre("south"));
 }
 
+TEST_F(ContinuationTest, UnsentUpdateCoversTheLaterTokensToo) {
+  std::optional<Json> update;
+  writer_.AddUpdate(request_, update);
+  request_.answer = {4, 5, 6, 7};
+  writer_.AddUpdate(request_, update);
+  ASSERT_TRUE(update);
+  EXPECT_EQ(update.value_or(Json())["token_ids"], Json({4, 5, 6, 7}));
+  EXPECT_TRUE(VerifyBody(update.value_or(Json())).IsOk());
+}
+
 TEST_F(ContinuationTest, EveryChangeIsRefused) {
   const Json body = *writer_.TakeUpdate(request_);
   ASSERT_TRUE(VerifyBody(body).IsOk());

@@ -46,10 +46,10 @@ def members(tmp_path_factory):
         yield [connect_member(station, key) for station in stations]
 
 
-def read_answer(member, body, max_token_count, path="/v1/chat/completions"):
+def read_answer(member, body, max_token_count, path="/v1/chat/completions", last_event_id=0):
     """Returns the events, and the last continuation that has at most `max_token_count` tokens."""
     events, continuation, token_ids = [], None, []
-    headers = {"X-Continuation": "1"}
+    headers = {"X-Continuation": "1", "Last-Event-ID": str(last_event_id)}
     with member.send_request("POST", path, body, headers) as response:
         assert response.status == 200, response.read()
         for event in read_server_events(response):
@@ -82,6 +82,16 @@ def test_peer_sends_the_remaining_events_of_the_home_stream(members, name):
         headers = {"Last-Event-ID": str(offset)}
         with south.send_request("POST", "/v1/continuations", continuation, headers) as response:
             assert parse_events(collect_stream(response).events) == parse_events(events[offset:])
+
+
+def test_peer_signs_no_continuation_that_lacks_tokens_of_the_client(members):
+    north, south = members
+    body = {"messages": [{"role": "user", "content": "Frost?"}], "stream": True, "logprobs": True}
+    _, continuation = read_answer(north, body | {"max_tokens": 20, "ignore_eos": True}, 15)
+    token_ids = continuation["token_ids"]
+    assert token_ids
+    _, first_update = read_answer(south, continuation, 0, "/v1/continuations", len(token_ids))
+    assert first_update["token_ids"][: len(token_ids)] == token_ids
 
 
 @pytest.mark.parametrize("path", ["/v1/responses", "/v1/messages"])

@@ -115,6 +115,7 @@ void AuditTransaction::AddCorrection(RequestRecord& request,
                                      .is_required = true,
                                      .correction_depth = request.audit.correction_depth + 1}};
   correction.spec.is_bound_to_connection = false;
+  correction.spec.expected_answer.clear();
   if (agreed_report && agreed_report->finding == AuditReport::Finding::kWrongPrompt) {
     if (agreed_report->tokenized.prompt.empty()) return;
     correction.spec.prompt = agreed_report->tokenized.prompt;

@@ -53,6 +53,7 @@ struct FakeEngine final : GeneratorListener {
       sampling::SampledToken& sample = progress.samples.emplace_back();
       sample.token = ComputeFakeToken(parameters.sampling.seed, prompt.size() + index);
       if (has_wrong_replays) sample.token ^= 2;
+      sample.logprobs.assign(parameters.GetLogprobCount(), {sample.token, -1});
       if (index + 1 == parameters.max_token_count)
         sample.finish_reason = sampling::FinishReason::kLength;
     }
@@ -572,6 +573,36 @@ TEST_F(AuditorTest, CorrectionShowsNoTokenBeforeItsAudit) {
   EXPECT_THAT(stream.tokens, IsEmpty());
   ExpectRightCorrection(ReadRecord(id), spec);
 }
+
+// The parameter is the index of the wrong token. A submission stores 8,192 tokens at most.
+class ContinuedAnswerTest : public AuditorTest, public ::testing::WithParamInterface<uint32_t> {};
+
+TEST_P(ContinuedAnswerTest, RecomputedTokenThatDiffersFromTheClientsFailsTheAudit) {
+  StartAuditingStation();
+  const uint32_t wrong_index = GetParam();
+  RequestSpec spec = MakeSpec(wrong_index + 10);
+  if (wrong_index < 8192) spec.parameters.top_logprob_count = 0;
+  std::vector<TokenId> tokens = ComputeFakeAnswer(spec);
+  tokens.resize(wrong_index + 5);
+  const auto continue_answer = [&](char id_digit) {
+    spec.continued_answer =
+        std::make_shared<ContinuedAnswer>(ContinuedAnswer{std::string(32, id_digit), 0, tokens});
+    return SubmitRequest(0, spec);
+  };
+  const std::string right_id = continue_answer('a');
+  ExpectFullAnswer(OpenStream(2, right_id), spec);
+  EXPECT_EQ(AwaitAudit(right_id).audit.state, AuditState::kPassed);
+
+  tokens[wrong_index] ^= 1;
+  const RequestRecord failed = AwaitAudit(continue_answer('b'));
+  EXPECT_EQ(failed.state, RequestState::kRefused);
+  EXPECT_THAT(failed.audit.reason, HasSubstr(fmt::format("index {} is wrong", wrong_index)));
+  OpenStream(2, failed.audit.correction_id);
+  ExpectRightCorrection(failed, spec);
+  EXPECT_THAT(engines_[2].failures->ListCounts(), IsEmpty()) << "no local cache is a suspect";
+}
+
+INSTANTIATE_TEST_SUITE_P(WithLogprobsOrLong, ContinuedAnswerTest, ::testing::Values(3, 8200));
 
 TEST_F(AuditorTest, LateReceiptOfAWrongAnswerLeavesItsFailureUnread) {
   StartAuditingStation();

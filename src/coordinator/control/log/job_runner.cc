@@ -185,7 +185,15 @@ void JobRunner::OnTokens(const std::vector<GeneratedToken>& tokens) {
   CommitTokens();
 }
 
-void JobRunner::AppendToken(Job& job, const GeneratedToken& token) {
+void JobRunner::AppendToken(Job& job, GeneratedToken token) {
+  // The client has these tokens from another station, so the audit must check that station's.
+  const std::vector<TokenId>& expected_answer = job.request->spec.expected_answer;
+  bool is_divergent = false;
+  if (token.answer_index < expected_answer.size()) {
+    is_divergent = token.token != expected_answer[token.answer_index] || token.finish_reason;
+    token.token = expected_answer[token.answer_index];
+    token.producer_mask = 0;
+  }
   job.output_copies.ApplyChange(job.output, [&](Output& output) {
     if (output.answer.empty()) output.cached_prompt_token_count = token.cached_prompt_token_count;
     for (uint32_t id = 0; id < options_.coordinator_count; ++id) {
@@ -200,7 +208,13 @@ void JobRunner::AppendToken(Job& job, const GeneratedToken& token) {
       output.station_names.push_back(token.station_name);
     }
     output.logprobs.insert(output.logprobs.end(), token.logprobs.begin(), token.logprobs.end());
-    if (token.finish_reason == sampling::FinishReason::kError) {
+    if (is_divergent) {
+      output.outcome = RequestState::kRefused;
+      output.outcome_reason = fmt::format(
+          "this station computes another token at index {} than the station that began the "
+          "answer, so the tokens from there on may be wrong",
+          token.answer_index);
+    } else if (token.finish_reason == sampling::FinishReason::kError) {
       output.outcome = RequestState::kInvalidAnswer;
       output.outcome_reason = token.error;
     } else if (token.finish_reason) {

@@ -62,7 +62,7 @@ class JobRunner {
   void ReconcileJob(const std::string& id);
   void PublishRunningRequests();
   void StartJob(const RequestEntry& entry);
-  void AppendToken(Job& job, const GeneratedToken& token);
+  void AppendToken(Job& job, GeneratedToken token);
   void CommitTokens();
   void PlanJobCommit(Job& job, store::Transaction& transaction) const;
 

@@ -87,6 +87,7 @@ class ReplicatedRequestLog final : public RequestLog {
     if (peers_.IsDrained()) {
       return PostResult(std::move(on_done), Status(StatusCode::kUnavailable, kDrainedReason));
     }
+    SetExpectedAnswer(spec);
     const Result<AuditRecord> audit = MakeInitialAudit(options_, spec);
     if (!audit.IsOk()) return PostResult(std::move(on_done), audit.GetStatus());
     const Digest model_digest = spec.prompt_model_digest.value_or(options_.model_digest);

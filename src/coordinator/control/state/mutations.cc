@@ -47,10 +47,14 @@ PlanResult PlanSpec(const StationState& state, RequestRecord request,
 }
 
 // A continued answer comes without log probabilities, so a request with those repeats all tokens.
+size_t CountStoredTokens(const RequestSpec& spec) {
+  if (spec.continued_answer == nullptr || spec.parameters.GetLogprobCount() > 0) return 0;
+  return std::min(spec.continued_answer->tokens.size(), kMaxContinuedTokenCount);
+}
+
 void PlanContinuedTokens(const RequestRecord& request, store::Transaction& transaction) {
   const ContinuedAnswer* continued = request.spec.continued_answer.get();
-  if (continued == nullptr || request.spec.parameters.GetLogprobCount() > 0) return;
-  const size_t token_count = std::min(continued->tokens.size(), kMaxContinuedTokenCount);
+  const size_t token_count = CountStoredTokens(request.spec);
   for (size_t index = 0; index < token_count; index += kTokensPerRecord) {
     transaction.puts.push_back(EncodeTokenRecord(
         request, continued->tokens, {}, index,
@@ -84,6 +88,13 @@ Status CheckRepeatedBody(const RequestRecord& request, const std::string& submis
   if (request.spec.body_digest == SelectBodyDigest(request.id, submission_id, submission))
     return {};
   return MakeError(StatusCode::kConflict, "the idempotency key was used with a different body");
+}
+
+void SetExpectedAnswer(RequestSpec& spec) {
+  if (!spec.continued_answer || CountStoredTokens(spec) == spec.continued_answer->tokens.size())
+    return;
+  spec.expected_answer = spec.continued_answer->tokens;
+  spec.min_cluster_version = std::max(spec.min_cluster_version, kClusterVersion6);
 }
 
 Mutation MakeSubmission(const RequestRecord& request, const std::string& submission_id) {

@@ -18,6 +18,8 @@ inline constexpr const char* kRevocationReason = "its API key was revoked";
 // returned, has the body of `submission`.
 Status CheckRepeatedBody(const RequestRecord& request, const std::string& submission_id,
                          const RequestSpec& submission);
+// Sets RequestSpec::expected_answer if MakeSubmission cannot store all continued tokens.
+void SetExpectedAnswer(RequestSpec& spec);
 // Succeeds once StationState::FindSubmission(submission_id) has the body digest of `request`.
 // `submission_id` is the digest of the idempotency key, or without one the id of `request`.
 Mutation MakeSubmission(const RequestRecord& request, const std::string& submission_id);

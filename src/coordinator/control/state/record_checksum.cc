@@ -20,6 +20,8 @@ uint64_t ComputeRecordChecksum(const RequestRecord& record) {
         ViewBytes(record.logprobs), ViewBytes(scalars)}) {
     checksum = kernels::ComputeChecksum(bytes, checksum);
   }
+  if (!spec.expected_answer.empty())
+    checksum = kernels::ComputeChecksum(ViewBytes(spec.expected_answer), checksum);
   if (record.audit.state == AuditState::kSkipped) return checksum;
   for (const auto& [id, index] : record.producer_indexes)
     checksum = kernels::ComputeChecksum(ViewBytes(std::array{id, index}), checksum);

@@ -203,6 +203,7 @@ store::Transaction::Put EncodeSpec(const RequestRecord& request) {
   if (spec.unread_delay_seconds > 0) value.set_unread_delay_seconds(spec.unread_delay_seconds);
   if (spec.is_background) value.set_is_background(true);
   if (!spec.batch_id.empty()) value.set_batch_id(spec.batch_id);
+  value.mutable_expected_answer()->Add(spec.expected_answer.begin(), spec.expected_answer.end());
   value.set_model_digest(std::string(ViewText(request.model_digest)));
   value.set_created_unix_seconds(request.created_unix_seconds);
   return EncodeValue(MakeSpecKey(request.id), value);
@@ -227,6 +228,7 @@ Status DecodeSpec(const store::KeyChange& change, RequestRecord& request) {
   spec.unread_delay_seconds = value.unread_delay_seconds();
   spec.is_background = value.is_background();
   spec.batch_id = value.batch_id();
+  spec.expected_answer.assign(value.expected_answer().begin(), value.expected_answer().end());
   request.model_digest = *model_digest;
   request.created_unix_seconds = value.created_unix_seconds();
   return {};
