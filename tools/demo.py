@@ -113,7 +113,7 @@ def print_summary(station: LocalStation, token_count: int) -> None:
     if not supports_chat(station):
         print(
             "\nThis model has random weights. For an answer in words, and a chat, run:"
-            "\n  ./run --model HuggingFaceTB/SmolLM2-135M-Instruct"
+            "\n  ./run --model HuggingFaceTB/SmolLM2-360M-Instruct"
         )
 
 

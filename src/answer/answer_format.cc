@@ -16,7 +16,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ReasoningStart, {{ReasoningStart::kNone, "none"},
 NLOHMANN_JSON_SERIALIZE_ENUM(ToolCallFormat, {{ToolCallFormat::kNone, "none"},
                                               {ToolCallFormat::kTagged, "tagged"},
                                               {ToolCallFormat::kMistral, "mistral"},
-                                              {ToolCallFormat::kLlama, "llama"}})
+                                              {ToolCallFormat::kLlama, "llama"},
+                                              {ToolCallFormat::kMinistral, "ministral"}})
 
 }  // namespace codedlm::text
 

@@ -11,16 +11,13 @@ namespace {
 
 text::DecodingOptions MakeDecodingOptions(const StopOptions& stop, const ResponseOptions& response,
                                           bool is_new_text) {
-  text::DecodingOptions options{.stop_strings = stop.stop_strings,
-                                .spells_special_tokens = stop.spells_special_tokens,
-                                .reasoning_start = response.reasoning_start,
-                                .searches_leading_whitespace = stop.searches_leading_whitespace,
-                                .is_new_text = is_new_text,
-                                .visible_tags = {GetToolCallTag(response.tool_call_format)},
-                                .flushes_incomplete_characters = response.has_strict_decoding};
-  if (response.tool_call_format == text::ToolCallFormat::kTagged)
-    options.visible_tags.push_back(text::kToolCallEndTag);
-  return options;
+  return {.stop_strings = stop.stop_strings,
+          .spells_special_tokens = stop.spells_special_tokens,
+          .reasoning_start = response.reasoning_start,
+          .searches_leading_whitespace = stop.searches_leading_whitespace,
+          .is_new_text = is_new_text,
+          .visible_tags = ListToolCallTags(response.tool_call_format),
+          .flushes_incomplete_characters = response.has_strict_decoding};
 }
 
 ResponseOptions MakeScannerOptions(const AnswerFormat& format) {

@@ -46,12 +46,13 @@ class ValueValidator {
 
 Status CheckNoCallRemnant(const AnswerFormat& format, std::string_view text, bool is_truncated) {
   const std::optional<size_t> offset = FindCallRemnant(format, text, 0, text.size());
-  if (!offset) return {};
+  CODEDLM_ASSIGN_OR_RETURN(const std::string call, offset ? std::string(text.substr(*offset))
+                                                          : FindForeignCall(format, text));
+  if (call.empty()) return {};
   return MakeError(StatusCode::kInvalidArgument,
                    "the answer {}has a tool call that is incomplete, malformed or of a function "
                    "that the request does not offer: {}",
-                   is_truncated ? "reached max_tokens, and " : "",
-                   schema::AbbreviateText(text.substr(*offset)));
+                   is_truncated ? "reached max_tokens, and " : "", schema::AbbreviateText(call));
 }
 
 // Checks that the model's calls are exactly those of `answer`, and that their number is permitted.
@@ -77,6 +78,26 @@ Status CheckCallStructure(const AnswerFormat& format, const AnswerParser& parser
                      "the answer has {} tool calls, and 'parallel_tool_calls' or 'tool_choice' "
                      "permits one",
                      answer.tool_calls.size());
+  }
+  return {};
+}
+
+// A special token adds no text, so a call in its format would otherwise pass as content. One such
+// token may precede each valid call, as Llama's <|python_tag|> does.
+Status CheckHiddenCallTags(const text::TextCodec& codec, const AnswerFormat& format,
+                           std::span<const TokenId> tokens, size_t call_count) {
+  text::AnswerDecoder decoder(codec, {.reasoning_start = format.reasoning_start});
+  size_t tag_count = 0;
+  for (const TokenId token : tokens) {
+    decoder.DecodeToken(token, /*is_last=*/false);
+    const std::string_view name = codec.GetTokenSpelling(token);
+    if (decoder.IsInReasoning() || !codec.GetSpecialTokens().contains(token) ||
+        !IsHiddenCallTag(format, name) || ++tag_count <= call_count) {
+      continue;
+    }
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the answer has a malformed tool call, which the token {} marks",
+                     schema::AbbreviateText(name));
   }
   return {};
 }
@@ -120,6 +141,7 @@ Status ValidateAnswer(const text::TextCodec& codec, const StopOptions& stop,
   AnswerParser parser(codec, stop, format);
   const AnswerDelta answer = ParseTokens(parser, tokens);
   CODEDLM_RETURN_IF_ERROR(CheckCallStructure(format, parser, answer, is_truncated));
+  CODEDLM_RETURN_IF_ERROR(CheckHiddenCallTags(codec, format, tokens, answer.tool_calls.size()));
 
   ValueValidator validator;
   std::string values;

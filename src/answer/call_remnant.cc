@@ -1,12 +1,32 @@
 #include "answer/call_remnant.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <array>
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/replace.hpp>
 
 #include "answer/tool_call_scanner.h"
+#include "text/split_pattern.h"
 #include "text/text_search.h"
 
 namespace codedlm::answer {
 namespace {
+
+// In these patterns, NAME is an offered function, ~ is white space and Q is an optional quote.
+constexpr auto kForeignCallPatterns = std::to_array<std::string_view>({
+    // rain{"z": 1}, rain[ARGS] and [TOOL_CALLS]rain
+    R"(NAMEQ~(?:```[a-z]{0,16}~)?(?:\{~["'}]|\[ARGS\]|\[CALL_ID\])|\[TOOL_CALLS\]~NAME)",
+    // {"rain": {"z": 1}}
+    R"(\{~["']NAME["']~:~\{)",
+    // rain(z=1) as a statement or in a list
+    R"((?:\A|\n|\[|>|print\()~`?(?:[a-z_]{1,16}\.)?NAME\()",
+    // <function=rain>, <invoke name="rain">, <name>rain</name> and <rain z="1">
+    R"(<[a-z_:]{1,32}(?:=| name=)QNAME|<[a-z_]{0,16}(?:name|call)>~NAME|<NAME[ />])",
+    // "tool": "rain", "input": ... in JSON, YAML or the lines of ReAct
+    R"((?i:name|function|tool|action)Q~[:=]~QNAMEQ,?~Q(?i:[a-z_ ]{0,16}(?:arg|param|input)[a-z]{0,8})Q~[:=]~(?:["'{]|[a-z_]{1,64}:))",
+});
 
 // Removes `literals` from the start of `text` if it has them all, apart from white space.
 bool SkipLiterals(std::string_view& text, std::initializer_list<std::string_view> literals) {
@@ -90,6 +110,37 @@ std::optional<size_t> FindCallRemnant(const AnswerFormat& format, std::string_vi
     if (StartsArguments(rest)) arguments_offset = offset;
   }
   return std::nullopt;
+}
+
+Result<std::string> FindForeignCall(const AnswerFormat& format, std::string_view text) {
+  // Content that must match a schema cannot be mistaken for a call.
+  if (format.functions.empty() || !format.content_schema.empty()) return std::string();
+  std::string pattern = fmt::format("{}", fmt::join(kForeignCallPatterns, "|"));
+  boost::algorithm::replace_all(pattern, "~", R"([ \t\r\n]{0,64}+)");
+  boost::algorithm::replace_all(pattern, "Q", R"(["'`]?)");
+  // The pattern is compiled for each name that the text has, which bounds its size.
+  for (const AnswerFormat::Function& function : format.functions) {
+    if (text.find(function.name) == std::string_view::npos) continue;
+    const std::string name =
+        fmt::format(R"((?<![A-Za-z0-9_])\Q{}\E(?![A-Za-z0-9_]))", function.name);
+    CODEDLM_ASSIGN_OR_RETURN(
+        const text::SplitPattern compiled_pattern,
+        text::SplitPattern::Compile(boost::algorithm::replace_all_copy(pattern, "NAME", name),
+                                    /*keeps_gaps=*/false));
+    std::vector<std::string> matches;
+    CODEDLM_RETURN_IF_ERROR(compiled_pattern.SplitText(text, matches));
+    if (!matches.empty()) return matches.front();
+  }
+  return std::string();
+}
+
+bool IsHiddenCallTag(const AnswerFormat& format, std::string_view name) {
+  constexpr std::array<std::string_view, 4> kWords = {"call", "args", "function", "python_tag"};
+  const auto has_word = [&](std::string_view word) {
+    return boost::algorithm::icontains(name, word);
+  };
+  return !format.functions.empty() && std::ranges::any_of(kWords, has_word) &&
+         std::ranges::count(ListToolCallTags(format.tool_call_format), name) == 0;
 }
 
 }  // namespace codedlm::answer

@@ -1,6 +1,7 @@
 #include "answer/tool_call_scanner.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
 #include <map>
 #include <utility>
 
@@ -16,6 +17,8 @@ constexpr int kMaxValidatedCallDepth = schema::kMaxAnswerDepth + 2;
 // The search continues inside a rejected candidate, so the depth limit bounds how often a byte is
 // read. After this number of rejected candidates beyond kMaxJsonDepth, that limit applies again.
 constexpr size_t kMaxDeepRejectionCount = 8;
+// Of a name, an id and their tags in the format kMinistral.
+constexpr size_t kMaxCallHeadSize = 256;
 
 // A validated call may be whatever the validator accepts, such as a number beyond a double. Other
 // records keep the limits of version 0.3.0, which may have served them.
@@ -67,9 +70,18 @@ std::optional<text::ToolCall> ConvertToToolCall(const ResponseOptions& response,
   return call;
 }
 
-// `json` is a valid part of `text`. Returns nothing unless it is a call or an array of calls.
+// `json` is a valid part of `text`. Returns nothing unless it is a call, an array of calls, or the
+// arguments of a permitted function `name`.
 std::vector<TextPart> ConvertToCallParts(const ResponseOptions& response, std::string_view text,
-                                         std::string_view json) {
+                                         std::string_view json,
+                                         const std::optional<std::string>& name) {
+  if (name) {
+    if (!json.starts_with('{') || std::ranges::count(response.function_names, *name) == 0)
+      return {};
+    const size_t begin = json.data() - text.data();
+    return {{begin, begin + json.size(),
+             text::ToolCall{.name = *name, .arguments = std::string(json)}}};
+  }
   std::vector<TextPart> calls;
   for (const std::string_view element :
        json.starts_with('[') ? text::SplitJsonContainer(json) : std::vector{json}) {
@@ -84,7 +96,17 @@ std::vector<TextPart> ConvertToCallParts(const ResponseOptions& response, std::s
 
 std::string_view GetToolCallTag(text::ToolCallFormat format) {
   if (format == text::ToolCallFormat::kTagged) return text::kToolCallStartTag;
-  return format == text::ToolCallFormat::kMistral ? text::kMistralToolCallTag : "";
+  const bool is_mistral =
+      format == text::ToolCallFormat::kMistral || format == text::ToolCallFormat::kMinistral;
+  return is_mistral ? text::kMistralToolCallTag : "";
+}
+
+std::vector<std::string_view> ListToolCallTags(text::ToolCallFormat format) {
+  if (format == text::ToolCallFormat::kTagged)
+    return {text::kToolCallStartTag, text::kToolCallEndTag};
+  if (format == text::ToolCallFormat::kMinistral)
+    return {text::kMistralToolCallTag, text::kMistralCallIdTag, text::kMistralArgumentsTag};
+  return {GetToolCallTag(format)};
 }
 
 std::string FormatCallHead(text::ToolCallFormat format, std::string_view function_name) {
@@ -97,6 +119,8 @@ std::vector<TextPart> ToolCallScanner::ScanText(const ResponseOptions& response,
   for (bool has_advanced = true; has_advanced;) {
     if (!candidate_) {
       has_advanced = FindCandidate(response, text, is_last);
+    } else if (response.tool_call_format == text::ToolCallFormat::kMinistral && !candidate_->name) {
+      has_advanced = ReadCandidateName(text, is_last, *candidate_);
     } else if (candidate_->calls.empty()) {
       has_advanced = ReadCandidateJson(response, text, is_last, *candidate_);
     } else {
@@ -125,6 +149,26 @@ bool ToolCallScanner::FindCandidate(const ResponseOptions& response, std::string
   return is_found;
 }
 
+bool ToolCallScanner::ReadCandidateName(std::string_view text, bool is_last, Candidate& candidate) {
+  const std::string_view head = text.substr(candidate.tag_end, kMaxCallHeadSize);
+  const size_t head_size = head.find(text::kMistralArgumentsTag);
+  if (head_size == std::string_view::npos) {
+    if (!is_last && head.size() < kMaxCallHeadSize) return false;
+    RejectCandidate(text, candidate.tag_end);
+    return true;
+  }
+  const std::string_view name =
+      head.substr(0, std::min(head_size, head.find(text::kMistralCallIdTag)));
+  // Another call has started before the arguments.
+  if (head.find(text::kMistralToolCallTag) < head_size) {
+    RejectCandidate(text, candidate.tag_end);
+    return true;
+  }
+  candidate.name = boost::algorithm::trim_copy(std::string(name));
+  scan_offset_ = candidate.tag_end + head_size + text::kMistralArgumentsTag.size();
+  return true;
+}
+
 bool ToolCallScanner::ReadCandidateJson(const ResponseOptions& response, std::string_view text,
                                         bool is_last, Candidate& candidate) {
   const bool is_bare = response.tool_call_format == text::ToolCallFormat::kLlama;
@@ -143,7 +187,7 @@ bool ToolCallScanner::ReadCandidateJson(const ResponseOptions& response, std::st
   if (is_open && !is_last) return false;
   const std::string_view json = text.substr(0, scan_offset_).substr(candidate.json_begin);
   const bool is_valid = nesting.depth == 0 && json.size() > 1 && IsValidJson(response, json);
-  if (is_valid) candidate.calls = ConvertToCallParts(response, text, json);
+  if (is_valid) candidate.calls = ConvertToCallParts(response, text, json, candidate.name);
   if (!candidate.calls.empty()) return true;
   if (!is_valid && candidate.is_deep) ++deep_rejection_count_;
   // An object inside a JSON answer is not a call.

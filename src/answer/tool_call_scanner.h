@@ -30,6 +30,7 @@ class ToolCallScanner {
   struct Candidate {
     size_t tag_end = 0;
     size_t json_begin = 0;
+    std::optional<std::string> name;  // In the format kMinistral, once the text has it.
     text::JsonNesting nesting;
     bool is_deep = false;         // It has exceeded kMaxJsonDepth.
     std::vector<TextPart> calls;  // Set once the JSON is complete.
@@ -37,6 +38,7 @@ class ToolCallScanner {
 
   // These return false if they need more text.
   bool FindCandidate(const ResponseOptions& response, std::string_view text, bool is_last);
+  bool ReadCandidateName(std::string_view text, bool is_last, Candidate& candidate);
   bool ReadCandidateJson(const ResponseOptions& response, std::string_view text, bool is_last,
                          Candidate& candidate);
   bool ReadCandidateEnd(const ResponseOptions& response, std::string_view text, bool is_last,
@@ -56,6 +58,9 @@ class ToolCallScanner {
 
 // Returns the tag before a call, which is empty in the formats kNone and kLlama.
 std::string_view GetToolCallTag(text::ToolCallFormat format);
+
+// Returns every tag that is part of a call in `format`.
+std::vector<std::string_view> ListToolCallTags(text::ToolCallFormat format);
 
 // Returns the text of a call from its first member up to the value of its arguments.
 std::string FormatCallHead(text::ToolCallFormat format, std::string_view function_name);

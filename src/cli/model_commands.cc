@@ -91,14 +91,6 @@ void PrintLoss(std::string_view subject, std::string_view text_kind,
 }
 
 void PrintImportLoss(const model::ImportLoss& loss) {
-  if (loss.against_eight_bits &&
-      loss.against_float.GetDivergence() + loss.against_eight_bits->GetDivergence() >
-          model::kMaxExpectedDivergence) {
-    fmt::print(stderr,
-               "warning: the KL divergence is above {} nats; --weight-bits 8 and --no-narrow-cache "
-               "lose less\n",
-               model::kMaxExpectedDivergence);
-  }
   PrintLoss("of the 8-bit model against the float model", "built-in", loss.against_float);
   if (loss.against_eight_bits)
     PrintLoss("against the 8-bit model", "held-out", *loss.against_eight_bits);
@@ -125,8 +117,8 @@ CommandRegistration::Action DefineImport(CLI::App& command) {
                      "UTF-8 text to calibrate on; default: text that the model samples");
   command
       .add_option("--max-divergence", options->max_divergence,
-                  "Fail if the 8-bit model's KL divergence from the float model exceeds these nats")
-      ->check(CLI::PositiveNumber)
+                  "Fail if the model's KL divergence from the float model exceeds these nats")
+      ->check(CLI::Range(1e-6, 1e3))
       ->capture_default_str();
   command
       .add_option("--max-context", options->max_context_length,
@@ -134,7 +126,10 @@ CommandRegistration::Action DefineImport(CLI::App& command) {
       ->check(CLI::Range(2U, model::ModelConfig::kMaxContextLength));
   command.add_option("--name", options->name, "Model name in the API; default: from the source");
   command.add_option("--output", options->output_directory, "Model directory to write")->required();
-  return [options] { return RunImport(*options); };
+  return [options, width_option = command.get_option("--weight-bits")] {
+    options->falls_back_to_eight_bits = width_option->empty();
+    return RunImport(*options);
+  };
 }
 
 const CommandRegistration kGenerateCommand("model generate", "Write a model with random weights",

@@ -227,7 +227,7 @@ void ReadAlternativeCallIds(const Json& values, std::vector<text::ChatMessage>& 
 }
 
 Result<std::vector<text::ChatMessage>> ReadMessages(ParameterReader& reader, Ending ending,
-                                                    bool has_reasoning) {
+                                                    const text::ChatFormat& format) {
   const Json& value = reader.ReadValue("messages");
   if (value.is_null()) return MakeParameterError("messages", "is required");
   if (!value.is_array() || value.empty())
@@ -257,9 +257,9 @@ Result<std::vector<text::ChatMessage>> ReadMessages(ParameterReader& reader, End
       ending == Ending::kContinuation && text.ends_with(kTruncatedCharacter)) {
     text.resize(text.size() - kTruncatedCharacter.size());
     // A template would close `reasoning`. In `content`, it stays open.
-    if (&text == &last_message.reasoning && has_reasoning)
+    if (&text == &last_message.reasoning && format.HasReasoning())
       last_message.content =
-          fmt::format("{}\n{}", text::kReasoningStartTag, std::exchange(text, {}));
+          fmt::format("{}\n{}", format.GetReasoningTags().start, std::exchange(text, {}));
   }
   for (size_t index = messages.size(); index-- > 0 && messages[index].role != "user";)
     messages[index].needs_reasoning = true;
@@ -308,12 +308,12 @@ Result<OrderedJson> ReadTemplateVariables(ParameterReader& reader) {
 
 text::ReasoningStart LocateReasoning(const text::TextCodec& codec, std::span<const TokenId> prompt,
                                      const text::ChatMessage& last_message, bool is_continued) {
+  const text::ReasoningTags& tags = codec.GetReasoningTags();
   // A blank message is continued like a new reply.
   if (is_continued && text::SkipWhitespace(last_message.content, 0) < last_message.content.size()) {
-    const size_t start = last_message.content.rfind(text::kReasoningStartTag);
-    const bool is_open =
-        start != std::string::npos &&
-        last_message.content.find(text::kReasoningEndTag, start) == std::string::npos;
+    const size_t start = last_message.content.rfind(tags.start);
+    const bool is_open = start != std::string::npos &&
+                         last_message.content.find(tags.end, start) == std::string::npos;
     return is_open ? text::ReasoningStart::kInPrompt : text::ReasoningStart::kNone;
   }
   constexpr size_t kTailTokenCount = 16;
@@ -321,9 +321,8 @@ text::ReasoningStart LocateReasoning(const text::TextCodec& codec, std::span<con
   for (const TokenId token : prompt.last(std::min(prompt.size(), kTailTokenCount)))
     tail += codec.GetTokenSpelling(token);
   boost::algorithm::trim_right(tail);
-  if (tail.ends_with(text::kReasoningStartTag)) return text::ReasoningStart::kInPrompt;
-  return tail.ends_with(text::kReasoningEndTag) ? text::ReasoningStart::kNone
-                                                : text::ReasoningStart::kInAnswer;
+  if (tail.ends_with(tags.start)) return text::ReasoningStart::kInPrompt;
+  return tail.ends_with(tags.end) ? text::ReasoningStart::kNone : text::ReasoningStart::kInAnswer;
 }
 
 // Masks the separators of turns in the start of `first_message` that the operator wrote. Returns
@@ -394,11 +393,12 @@ Result<ChatPrompt> ReadChat(ParameterReader& reader, const text::TextCodec& code
   text::ChatOptions options{.time = parser_options.time};
   CODEDLM_ASSIGN_OR_RETURN(options.ending, ReadEnding(reader));
   CODEDLM_ASSIGN_OR_RETURN(options.variables, ReadTemplateVariables(reader));
-  CODEDLM_ASSIGN_OR_RETURN(auto messages,
-                           ReadMessages(reader, options.ending, format.HasReasoning()));
+  CODEDLM_ASSIGN_OR_RETURN(auto messages, ReadMessages(reader, options.ending, format));
   CODEDLM_ASSIGN_OR_RETURN(
       messages, OrderToolResults(std::move(messages), call_format == text::ToolCallFormat::kLlama));
-  if (call_format == text::ToolCallFormat::kMistral) ConvertToMistralIds(messages);
+  if (call_format == text::ToolCallFormat::kMistral ||
+      call_format == text::ToolCallFormat::kMinistral)
+    ConvertToMistralIds(messages);
 
   // The operator may write separators of turns, so the chat is checked with those masked.
   text::ChatMessage masked_message = messages.front();
@@ -418,7 +418,10 @@ Result<ChatPrompt> ReadChat(ParameterReader& reader, const text::TextCodec& code
       EncodeWholeChat(codec, offer, instructions, options, !has_operator_separator, messages));
 
   response.continues_message = options.ending == Ending::kContinuation;
-  if (format.HasReasoning()) {
+  // A model may have tokens for reasoning that its template does not mention. It cannot write them
+  // after a prefilled opening.
+  const bool has_opening = offer.is_call_required || !instructions.empty();
+  if (format.HasReasoning() || (codec.GetReasoningTokens() && !has_opening)) {
     response.reasoning_start =
         LocateReasoning(codec, prompt, messages.back(), response.continues_message);
   }

@@ -224,7 +224,8 @@ Status CheckRequestDefaults(const text::TextCodec& codec, std::string_view reque
   const std::string_view body = codec.GetChatSupport().IsOk()
                                     ? R"({"messages": [{"role": "user", "content": "A"}]})"
                                     : R"({"prompt": [0]})";
-  return ParseCompletionRequest(body, codec, {.request_defaults = request_defaults}).GetStatus();
+  return ParseCompletionRequest(body, codec, {.request_defaults = request_defaults, .time = 0})
+      .GetStatus();
 }
 
 }  // namespace codedlm::request

@@ -44,7 +44,7 @@ struct RequestParserOptions {
   // the model's own defaults.
   std::string_view request_defaults;
   // For a chat template that writes the date. It becomes part of prompt_tokens, which are stored.
-  std::time_t time = std::time(nullptr);
+  std::time_t time = text::ReadTemplateTime();
   // The operator's texts with which a chat's own system message may start.
   std::span<const std::string> shared_prefixes;
   // Replaces the model's, for a request that is only counted and never run.

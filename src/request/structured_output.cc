@@ -67,6 +67,10 @@ std::string FormatCallOpening(text::ToolCallFormat template_format, const ToolOf
   using enum text::ToolCallFormat;
   // For kNone, this is the format that WriteToolsAsText describes.
   std::string opening(answer::GetToolCallTag(template_format == kNone ? kTagged : template_format));
+  if (template_format == kMinistral) {
+    // Some models write an id after the name.
+    return offer.functions.size() > 1 ? opening : opening + offer.functions.front().name;
+  }
   if (template_format != kLlama) opening += template_format == kTagged ? '\n' : '[';
   if (offer.functions.size() > 1) return opening + R"({"name": ")";
   return opening + '{' + answer::FormatCallHead(template_format, offer.functions.front().name);

@@ -9,7 +9,9 @@ namespace codedlm::text {
 AnswerDecoder::AnswerDecoder(const TextCodec& codec, DecodingOptions options)
     : codec_(codec), options_(std::move(options)) {
   if (options_.reasoning_start == ReasoningStart::kInAnswer) state_ = State::kStart;
-  if (options_.reasoning_start == ReasoningStart::kInPrompt) state_ = State::kReasoning;
+  if (options_.reasoning_start != ReasoningStart::kInPrompt) return;
+  state_ = State::kReasoning;
+  if (const auto& tokens = codec_.GetReasoningTokens()) reasoning_end_token_ = tokens->end;
 }
 
 std::string_view AnswerDecoder::GetText(TextRange range) const {
@@ -18,6 +20,7 @@ std::string_view AnswerDecoder::GetText(TextRange range) const {
 }
 
 void AnswerDecoder::DecodeToken(TokenId token, bool is_last) {
+  last_token_ = token;
   const size_t begin = text_.size();
   const size_t searched_size = stop_candidate_.size();
   const std::string_view bytes = codec_.GetTokenBytes(token);
@@ -44,8 +47,9 @@ void AnswerDecoder::DecodeToken(TokenId token, bool is_last) {
 }
 
 void AnswerDecoder::AppendSpecialToken(std::string_view name) {
-  const bool is_reasoning_tag = (state_ == State::kStart && name == kReasoningStartTag) ||
-                                (state_ == State::kReasoning && name == kReasoningEndTag);
+  const ReasoningTags& tags = codec_.GetReasoningTags();
+  const bool is_reasoning_tag = (state_ == State::kStart && name == tags.start) ||
+                                (state_ == State::kReasoning && name == tags.end);
   if (is_reasoning_tag || options_.spells_special_tokens) text_ += utf8_decoder_.FinishStream();
   if (is_reasoning_tag) {
     text_ += name;
@@ -64,10 +68,13 @@ void AnswerDecoder::ScanText(bool is_boundary) {
   const std::string_view text = text_;
   if (state_ == State::kStart) {
     scan_offset_ = SkipWhitespace(text, scan_offset_);
-    if (text.substr(scan_offset_).starts_with(kReasoningStartTag)) {
-      reasoning_.begin = scan_offset_ += kReasoningStartTag.size();
+    const std::string_view tag = codec_.GetReasoningTags().start;
+    if (text.substr(scan_offset_).starts_with(tag)) {
+      reasoning_.begin = scan_offset_ += tag.size();
       state_ = State::kReasoning;
-    } else if (is_boundary || !kReasoningStartTag.starts_with(text.substr(scan_offset_))) {
+      if (const auto& tokens = codec_.GetReasoningTokens(); tokens && last_token_ == tokens->start)
+        reasoning_end_token_ = tokens->end;
+    } else if (is_boundary || !tag.starts_with(text.substr(scan_offset_))) {
       state_ = State::kContent;
       if (options_.searches_leading_whitespace) scan_offset_ = 0;
     }
@@ -83,16 +90,22 @@ void AnswerDecoder::ScanText(bool is_boundary) {
   }
 }
 
+size_t AnswerDecoder::FindReasoningEnd() const {
+  if (reasoning_end_token_ && last_token_ != reasoning_end_token_) return text_.size();
+  return FindTagStart(text_, scan_offset_, codec_.GetReasoningTags().end);
+}
+
 // Whitespace inside the tags, next to them, is not part of the reasoning.
 void AnswerDecoder::ScanReasoning(bool is_boundary) {
   const std::string_view text = text_;
   if (options_.reasoning_start == ReasoningStart::kInAnswer)
     reasoning_.begin = SkipWhitespace(text, reasoning_.begin);
-  size_t end = FindTagStart(text, scan_offset_, kReasoningEndTag);
-  const bool has_tag = text.substr(end).starts_with(kReasoningEndTag);
+  const std::string_view tag = codec_.GetReasoningTags().end;
+  size_t end = FindReasoningEnd();
+  const bool has_tag = text.substr(end).starts_with(tag);
   if (is_boundary && !has_tag) end = text.size();
   reasoning_.end = FindTrimmedEnd(text.substr(0, end), scan_offset_, reasoning_.end);
-  scan_offset_ = has_tag ? end + kReasoningEndTag.size() : end;
+  scan_offset_ = has_tag ? end + tag.size() : end;
   if (has_tag) state_ = State::kAfterReasoning;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -61,12 +62,17 @@ class AnswerDecoder {
   // Processes text_ from scan_offset_ on. No tag continues past a boundary.
   void ScanText(bool is_boundary);
   void ScanReasoning(bool is_boundary);
+  // Returns the offset of the reasoning's end tag, or of the end of text_ that may become it.
+  size_t FindReasoningEnd() const;
   // The first `searched_size` bytes of stop_candidate_ contain no stop string.
   void ReleaseContent(size_t searched_size, bool is_last);
 
   const TextCodec& codec_;
   DecodingOptions options_;
   State state_ = State::kContent;
+  std::optional<TokenId> last_token_;
+  // Set if a token or the prompt has opened the reasoning. Text that spells its tag is a quotation.
+  std::optional<TokenId> reasoning_end_token_;
   Utf8Decoder utf8_decoder_;
   std::string text_;  // Of all tokens. Each offset and range below refers to it.
   size_t scan_offset_ = 0;

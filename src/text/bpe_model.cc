@@ -81,6 +81,11 @@ const BpeModel::Merge* BpeModel::FindMerge(TokenId left, TokenId right) const {
   return entry == merges_.end() ? nullptr : &entry->second;
 }
 
+bool BpeModel::IsMergeResult(TokenId token) const {
+  return std::ranges::any_of(merges_,
+                             [&](const auto& entry) { return entry.second.token == token; });
+}
+
 void BpeModel::EncodeWord(const std::string& word, std::vector<TokenId>& tokens) const {
   if (const auto token = prefers_whole_words_ ? FindToken(word) : std::nullopt) {
     return tokens.push_back(*token);

@@ -24,6 +24,8 @@ class BpeModel {
   static Result<BpeModel> Create(const Json& model);
 
   const Vocabulary& GetVocabulary() const { return vocabulary_; }
+  // Returns whether a merge results in `token`, in linear time.
+  bool IsMergeResult(TokenId token) const;
   // Appends the tokens of valid UTF-8 `word`, in O(n log n) time.
   void EncodeWord(const std::string& word, std::vector<TokenId>& tokens) const;
 

@@ -10,7 +10,7 @@
 namespace codedlm::text {
 namespace {
 
-// A token that is matched in the raw text, before the text is split into words.
+// A token that is matched in the raw or the normalized text, before the text is split into words.
 struct AddedToken {
   std::string content;
   TokenId id = 0;
@@ -47,6 +47,8 @@ class AddedTokenIndex {
     }
     return longest;
   }
+
+  bool IsEmpty() const { return nodes_.size() == 1; }
 
  private:
   struct TrieNode {
@@ -94,6 +96,7 @@ class TokenDecoder {
                                   : spelling;
   }
 
+  bool IsByteLevel() const { return is_byte_level_; }
   bool StripsLeadingSpace() const { return strips_leading_space_; }
 
  private:
@@ -105,8 +108,12 @@ class TokenDecoder {
 
 class BpeTokenizer final : public Tokenizer {
  public:
-  BpeTokenizer(WordSplitter splitter, BpeModel model, uint32_t vocabulary_size)
-      : splitter_(std::move(splitter)), model_(std::move(model)), token_bytes_(vocabulary_size) {}
+  BpeTokenizer(WordSplitter splitter, BpeModel model, uint32_t vocabulary_size,
+               bool has_token_rules)
+      : splitter_(std::move(splitter)),
+        model_(std::move(model)),
+        has_token_rules_(has_token_rules),
+        token_bytes_(vocabulary_size) {}
 
   Status LoadTokens(const Json& description, const TurnMarkerTest& is_turn_marker) {
     CODEDLM_RETURN_IF_ERROR(decoder_.AddStep(GetMember(description, "decoder")));
@@ -128,18 +135,9 @@ class BpeTokenizer final : public Tokenizer {
 
   Result<std::vector<TokenId>> EncodeText(const MarkedText& text) const override {
     std::vector<TokenId> tokens;
-    const AddedToken* previous = nullptr;
-    for (size_t start = 0;;) {
-      size_t end = start;
-      const AddedToken* next = nullptr;
-      while (end < text.GetText().size() && !(next = added_tokens_.FindToken(text, end))) ++end;
-      CODEDLM_RETURN_IF_ERROR(
-          EncodePlainText(text.GetSubstring(start, end - start), previous, next, tokens));
-      if (next == nullptr) return tokens;
-      tokens.push_back(next->id);
-      start = end + next->content.size();
-      previous = next;
-    }
+    CODEDLM_RETURN_IF_ERROR(
+        EncodeSegments(text, /*is_normalized=*/false, /*is_first=*/true, tokens));
+    return tokens;
   }
 
   std::string_view GetTokenBytes(TokenId token) const override {
@@ -150,6 +148,11 @@ class BpeTokenizer final : public Tokenizer {
   }
 
   std::map<TokenId, std::string> ListSpecialTokens() const override { return special_tokens_; }
+
+  std::optional<TokenId> FindAddedToken(std::string_view name) const override {
+    const auto entry = added_token_ids_.find(name);
+    return entry == added_token_ids_.end() ? std::nullopt : std::optional(entry->second);
+  }
 
   bool AddsLeadingSpace() const override { return decoder_.StripsLeadingSpace(); }
 
@@ -164,29 +167,79 @@ class BpeTokenizer final : public Tokenizer {
     }
     // Fine-tuned models often add a padding token that has no embedding. Its name stays text.
     if (token.id >= token_bytes_.size()) return {};
-    token_bytes_[token.id] = is_special ? "" : decoder_.DecodeSpelling(token.content);
     if (is_special && !token.content.empty()) special_tokens_[token.id] = token.content;
+    added_token_ids_[token.content] = token.id;
     token.matches_only_markup = is_special || is_turn_marker(token.content);
-    added_tokens_.AddToken(std::move(token));
+    const bool is_normalized = has_token_rules_ && entry.value("normalized", false);
+    // The token then includes what the normalizer has put before it, such as the symbol of a space.
+    if (is_normalized) {
+      CODEDLM_ASSIGN_OR_RETURN(const MarkedText content,
+                               splitter_.NormalizeText(MarkedText::FromMarkup(token.content)));
+      token.content = content.GetText();
+    }
+    token_bytes_[token.id].clear();
+    if (!is_special) {
+      CODEDLM_ASSIGN_OR_RETURN(token_bytes_[token.id], DecodeAddedToken(token));
+    }
+    (is_normalized ? normalized_tokens_ : raw_tokens_).AddToken(std::move(token));
     return {};
   }
 
-  // Encodes the text between two added tokens, either of which may be null.
-  Status EncodePlainText(const MarkedText& text, const AddedToken* previous, const AddedToken* next,
-                         std::vector<TokenId>& tokens) const {
-    const MarkedText stripped_text =
-        text.StripCharacters(previous != nullptr && previous->strips_space_after,
-                             next != nullptr && next->strips_space_before);
+  // An added token is text, whereas a byte-level vocabulary has one character for each byte.
+  Result<std::string> DecodeAddedToken(const AddedToken& token) const {
+    std::string bytes = decoder_.DecodeSpelling(token.content);
+    if (!has_token_rules_ || !decoder_.IsByteLevel() || bytes == token.content) return bytes;
+    if (model_.GetVocabulary().contains(token.content) &&
+        (bytes.size() == 1 || model_.IsMergeResult(token.id))) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "the added token {} has the id {}, which the byte-level vocabulary uses for "
+                       "other text",
+                       AbbreviateJson(token.content), token.id);
+    }
+    return token.content;
+  }
+
+  // Splits `text` at the added tokens of one kind, and encodes the segments between them.
+  Status EncodeSegments(const MarkedText& text, bool is_normalized, bool is_first,
+                        std::vector<TokenId>& tokens) const {
+    const AddedTokenIndex& index = is_normalized ? normalized_tokens_ : raw_tokens_;
+    const AddedToken* previous = nullptr;
+    for (size_t start = 0;; is_first = false) {
+      size_t end = start;
+      const AddedToken* next = nullptr;
+      while (end < text.GetText().size() && !(next = index.FindToken(text, end))) ++end;
+      const MarkedText segment =
+          text.GetSubstring(start, end - start)
+              .StripCharacters(previous != nullptr && previous->strips_space_after,
+                               next != nullptr && next->strips_space_before);
+      CODEDLM_RETURN_IF_ERROR(EncodeSegment(segment, is_normalized, is_first, tokens));
+      if (next == nullptr) return {};
+      tokens.push_back(next->id);
+      start = end + next->content.size();
+      previous = next;
+    }
+  }
+
+  Status EncodeSegment(const MarkedText& text, bool is_normalized, bool is_first,
+                       std::vector<TokenId>& tokens) const {
+    if (!is_normalized && !normalized_tokens_.IsEmpty()) {
+      CODEDLM_ASSIGN_OR_RETURN(const MarkedText normalized_text, splitter_.NormalizeText(text));
+      return EncodeSegments(normalized_text, /*is_normalized=*/true, is_first, tokens);
+    }
     CODEDLM_ASSIGN_OR_RETURN(const std::vector<std::string> words,
-                             splitter_.SplitText(stripped_text.GetText(), previous == nullptr));
+                             is_normalized ? splitter_.SplitNormalizedText(text.GetText(), is_first)
+                                           : splitter_.SplitText(text.GetText(), is_first));
     for (const std::string& word : words) model_.EncodeWord(word, tokens);
     return {};
   }
 
   WordSplitter splitter_;
   BpeModel model_;
+  bool has_token_rules_;  // See TextBundle.
   TokenDecoder decoder_;
-  AddedTokenIndex added_tokens_;
+  AddedTokenIndex raw_tokens_;
+  AddedTokenIndex normalized_tokens_;
+  std::map<std::string, TokenId, std::less<>> added_token_ids_;
   std::vector<std::string> token_bytes_;
   std::vector<size_t> token_hashes_;  // Of token_bytes_.
   std::map<TokenId, std::string> special_tokens_;
@@ -194,13 +247,14 @@ class BpeTokenizer final : public Tokenizer {
 
 }  // namespace
 
-Result<std::shared_ptr<const Tokenizer>> CreateBpeTokenizer(const Json& description,
+Result<std::shared_ptr<const Tokenizer>> CreateBpeTokenizer(const TextBundle& bundle,
                                                             uint32_t vocabulary_size,
                                                             const TurnMarkerTest& is_turn_marker) {
+  const Json& description = bundle.tokenizer;
   CODEDLM_ASSIGN_OR_RETURN(BpeModel model, BpeModel::Create(description.at("model")));
   CODEDLM_ASSIGN_OR_RETURN(WordSplitter splitter, WordSplitter::Create(description));
-  auto tokenizer =
-      std::make_shared<BpeTokenizer>(std::move(splitter), std::move(model), vocabulary_size);
+  auto tokenizer = std::make_shared<BpeTokenizer>(std::move(splitter), std::move(model),
+                                                  vocabulary_size, bundle.has_token_rules);
   CODEDLM_RETURN_IF_ERROR(tokenizer->LoadTokens(description, is_turn_marker));
   return std::shared_ptr<const Tokenizer>(std::move(tokenizer));
 }

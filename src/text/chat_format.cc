@@ -77,9 +77,9 @@ Result<MarkedText> CutAtContinuationMark(const MarkedText& prompt) {
 }
 
 // Returns `reply` as content, except for the tags that start and end its reasoning.
-MarkedText MarkReasoningTags(std::string_view reply) {
+MarkedText MarkReasoningTags(std::string_view reply, const ReasoningTags& tags) {
   MarkedText text;
-  for (const std::string_view tag : {kReasoningStartTag, kReasoningEndTag}) {
+  for (const std::string_view tag : {tags.start, tags.end}) {
     const size_t offset = reply.find(tag);
     if (offset == std::string_view::npos) break;
     text.AppendText(MarkedText::FromContent(std::string(reply.substr(0, offset))));
@@ -91,6 +91,12 @@ MarkedText MarkReasoningTags(std::string_view reply) {
 }
 
 }  // namespace
+
+std::time_t ReadTemplateTime() {
+  constexpr std::time_t kStartOf2026 = 1'767'225'600;
+  const std::time_t time = std::time(nullptr);
+  return time < kStartOf2026 ? jinja::kUnknownTime : time;
+}
 
 std::string FormatSpacedJson(std::string_view text) {
   return jinja::SerializeAsJson(ConvertJsonText(text)).GetText();
@@ -107,7 +113,7 @@ Status MakeTemplateError(const Status& status) {
 
 Result<ChatFormat> ChatFormat::Create(std::string_view chat_template,
                                       const std::map<std::string, std::string>& special_tokens,
-                                      std::string_view tool_template) {
+                                      std::string_view tool_template, bool has_token_rules) {
   CODEDLM_ASSIGN_OR_RETURN(jinja::Template parsed_template, jinja::Template::Parse(chat_template));
   jinja::Mapping variables = {{"documents", Value::MakeNone()}};
   for (const auto& [name, text] : special_tokens) variables[name] = Value::MakeMarkup(text);
@@ -128,7 +134,11 @@ Result<ChatFormat> ChatFormat::Create(std::string_view chat_template,
   Result<jinja::Template> parsed_tool_template = jinja::Template::Parse(tool_template);
   if (!tool_template.empty() && parsed_tool_template.IsOk())
     format.tool_template_ = *std::move(parsed_tool_template);
-  format.DetectToolCallFormat();
+  format.DetectToolCallFormat(has_token_rules);
+  if (has_token_rules && !format.HasReasoning() &&
+      format.markup_.find(kMistralReasoningTags.end) != std::string::npos) {
+    format.reasoning_tags_ = kMistralReasoningTags;
+  }
   const std::array<ChatMessage, 2> turn = {
       {{"user", "question"},
        {.role = "assistant", .content = "answer", .reasoning = "sample_text"}}};
@@ -148,7 +158,7 @@ std::string ChatFormat::RenderSample(const std::vector<ChatMessage>& messages,
 }
 
 // A model writes new calls as its template writes earlier ones.
-void ChatFormat::DetectToolCallFormat() {
+void ChatFormat::DetectToolCallFormat(bool has_token_rules) {
   const OrderedJson tools = OrderedJson::parse(R"([{"type": "function", "function": {
     "name": "f", "description": "tool_description", "parameters": {"type": "object",
     "properties": {"x": {"type": "integer", "description": "x"}}, "required": ["x"]}}}])");
@@ -166,6 +176,9 @@ void ChatFormat::DetectToolCallFormat() {
     tool_call_format_ = ToolCallFormat::kMistral;
   } else if (has_text(R"({"name":"f","parameters":{"x":7}})")) {
     tool_call_format_ = ToolCallFormat::kLlama;
+  } else if (has_token_rules && (has_text(R"([TOOL_CALLS]f[ARGS]{"x":7})") ||
+                                 has_text(R"([TOOL_CALLS]f[CALL_ID]123456789[ARGS]{"x":7})"))) {
+    tool_call_format_ = ToolCallFormat::kMinistral;
   }
 }
 
@@ -210,20 +223,20 @@ std::optional<MarkedText> ChatFormat::RenderContinuedReasoning(
   if (SkipWhitespace(message.reasoning, 0) < message.reasoning.size()) {
     if (writes_last_reasoning_) return std::nullopt;
     reply = fmt::format(
-        "{}\n{}\n{}\n\n{}", kReasoningStartTag,
+        "{}\n{}\n{}\n\n{}", reasoning_tags_.start,
         MarkedText::FromContent(message.reasoning).StripCharacters(true, true, "\n").GetText(),
-        kReasoningEndTag, message.content);
+        reasoning_tags_.end, message.content);
   }
-  if (reply.find(kReasoningStartTag) != SkipWhitespace(reply, 0)) return std::nullopt;
+  if (reply.find(reasoning_tags_.start) != SkipWhitespace(reply, 0)) return std::nullopt;
   options.ending = ChatOptions::Ending::kReplyStart;
   Result<MarkedText> prompt = RenderMessages(messages.first(messages.size() - 1), options);
   if (!prompt.IsOk()) return std::nullopt;
   // The start of a reply may switch the reasoning off, or may already open it.
   const std::string text = prompt->StripCharacters(false, true).GetText();
-  if (text.ends_with(kReasoningEndTag)) return std::nullopt;
-  if (text.ends_with(kReasoningStartTag))
-    prompt = prompt->GetSubstring(0, text.size() - kReasoningStartTag.size());
-  prompt->AppendText(MarkReasoningTags(reply));
+  if (text.ends_with(reasoning_tags_.end)) return std::nullopt;
+  if (text.ends_with(reasoning_tags_.start))
+    prompt = prompt->GetSubstring(0, text.size() - reasoning_tags_.start.size());
+  prompt->AppendText(MarkReasoningTags(reply, reasoning_tags_));
   return *std::move(prompt);
 }
 

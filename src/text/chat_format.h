@@ -14,9 +14,10 @@ namespace codedlm::text {
 // How a model writes its calls of tools.
 enum class ToolCallFormat {
   kNone,
-  kTagged,   // <tool_call>{"name": ..., "arguments": ...}</tool_call>, as in Qwen and Hermes.
-  kMistral,  // [TOOL_CALLS][{"name": ..., "arguments": ...}, ...]
-  kLlama,    // {"name": ..., "parameters": ...}, as in Llama 3.1.
+  kTagged,     // <tool_call>{"name": ..., "arguments": ...}</tool_call>, as in Qwen and Hermes.
+  kMistral,    // [TOOL_CALLS][{"name": ..., "arguments": ...}, ...]
+  kLlama,      // {"name": ..., "parameters": ...}, as in Llama 3.1.
+  kMinistral,  // [TOOL_CALLS]NAME[ARGS]{...}, optionally with [CALL_ID]ID after NAME.
 };
 
 inline constexpr std::string_view kReasoningStartTag = "<think>";
@@ -24,6 +25,15 @@ inline constexpr std::string_view kReasoningEndTag = "</think>";
 inline constexpr std::string_view kToolCallStartTag = "<tool_call>";
 inline constexpr std::string_view kToolCallEndTag = "</tool_call>";
 inline constexpr std::string_view kMistralToolCallTag = "[TOOL_CALLS]";
+inline constexpr std::string_view kMistralCallIdTag = "[CALL_ID]";
+inline constexpr std::string_view kMistralArgumentsTag = "[ARGS]";
+
+struct ReasoningTags {
+  std::string_view start = kReasoningStartTag;
+  std::string_view end = kReasoningEndTag;
+};
+
+inline constexpr ReasoningTags kMistralReasoningTags = {"[THINK]", "[/THINK]"};
 
 struct ToolCall {
   std::string id;
@@ -59,6 +69,10 @@ struct ChatOptions {
   std::time_t time = 0;   // What strftime_now formats, in UTC.
 };
 
+// Returns the calendar time for ChatOptions. A clock before 2026 was never set, and gives
+// jinja::kUnknownTime.
+std::time_t ReadTemplateTime();
+
 // Serializes `text`, which ParseOrderedJson accepts, as chat templates do: with a space after each
 // colon and comma.
 std::string FormatSpacedJson(std::string_view text);
@@ -74,9 +88,11 @@ class ChatFormat {
  public:
   // `special_tokens` maps variables such as "bos_token" to their text. Fails unless the template
   // can render a conversation of several turns. Some models have a separate `tool_template`.
+  // `has_token_rules` is that of the TextBundle.
   static Result<ChatFormat> Create(std::string_view chat_template,
                                    const std::map<std::string, std::string>& special_tokens,
-                                   std::string_view tool_template = {});
+                                   std::string_view tool_template = {},
+                                   bool has_token_rules = false);
 
   // Returns the prompt, in which everything that comes from the arguments is marked as content.
   // Tools and their calls need a format other than kNone.
@@ -90,7 +106,8 @@ class ChatFormat {
   std::vector<std::string> ListTurnSeparators() const;
   // kNone if the template has no tools, or writes their calls in another format.
   ToolCallFormat GetToolCallFormat() const { return tool_call_format_; }
-  bool HasReasoning() const { return markup_.find(kReasoningEndTag) != std::string::npos; }
+  bool HasReasoning() const { return markup_.find(reasoning_tags_.end) != std::string::npos; }
+  const ReasoningTags& GetReasoningTags() const { return reasoning_tags_; }
   bool HasSystemRole() const { return has_system_role_; }
 
  private:
@@ -99,7 +116,7 @@ class ChatFormat {
   // Renders `messages`, and adds the output to markup_. Returns "" if the template rejects them.
   std::string RenderSample(const std::vector<ChatMessage>& messages,
                            const ChatOptions& options = {});
-  void DetectToolCallFormat();
+  void DetectToolCallFormat(bool has_token_rules);
   // Renders the last message as the start of a reply plus its reasoning and content, which is how
   // the model wrote it. Returns nullopt if the template must write that message instead.
   std::optional<MarkedText> RenderContinuedReasoning(std::span<const ChatMessage> messages,
@@ -111,6 +128,7 @@ class ChatFormat {
   // The source, and sample outputs for the markers that the template assembles from parts.
   std::string markup_;
   ToolCallFormat tool_call_format_ = ToolCallFormat::kNone;
+  ReasoningTags reasoning_tags_;
   bool has_system_role_ = false;
   bool writes_last_reasoning_ = false;  // Whether the template writes the last message's reasoning.
 };

@@ -22,6 +22,12 @@ struct TextBundle {
   // Version 2 adds these two. A bundle without them is written as version 1.
   std::string tool_chat_template;  // Empty unless the model has a separate template for tools.
   Json sampling_defaults;          // Request parameters, or null.
+  // True in version 4, which only a model that needs these rules gets. An earlier bundle keeps its
+  // prompts and the split of its stored answers:
+  // - An added token has its own text, and a "normalized" one is matched after normalization.
+  // - A reasoning tag that has a token is recognized by that token.
+  // - The template may have kMistralReasoningTags and ToolCallFormat::kMinistral.
+  bool has_token_rules = false;
 };
 
 // May throw Json::exception.

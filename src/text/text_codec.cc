@@ -25,8 +25,8 @@ Result<ChatFormat> CreateChatFormat(const TextBundle& bundle) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the model has no chat template; use /v1/completions or 'ask --raw'");
   }
-  Result<ChatFormat> format =
-      ChatFormat::Create(bundle.chat_template, bundle.special_tokens, bundle.tool_chat_template);
+  Result<ChatFormat> format = ChatFormat::Create(bundle.chat_template, bundle.special_tokens,
+                                                 bundle.tool_chat_template, bundle.has_token_rules);
   if (format.IsOk()) return format;
   return MakeError(StatusCode::kInvalidArgument,
                    "the model's chat template is not supported ({}); use /v1/completions or "
@@ -78,7 +78,7 @@ Status TextCodec::LoadBundle(ByteView bytes) {
     return GetChatSupport().IsOk() && GetChatFormat().IsTurnMarker(name);
   };
   CODEDLM_ASSIGN_OR_RETURN(tokenizer_,
-                           CreateBpeTokenizer(bundle.tokenizer, vocabulary_size_, is_turn_marker));
+                           CreateBpeTokenizer(bundle, vocabulary_size_, is_turn_marker));
   leading_tokens_ = bundle.leading_tokens;
   end_tokens_ = bundle.end_tokens;
   // The model cannot generate an id without an embedding.
@@ -89,6 +89,7 @@ Status TextCodec::LoadBundle(ByteView bytes) {
       special_tokens.emplace(token, name);
   }
   special_tokens_ = std::make_shared<std::map<TokenId, std::string>>(std::move(special_tokens));
+  if (bundle.has_token_rules) LoadReasoningTags();
   if (GetChatSupport().IsOk()) LoadTextMarkers();
   return {};
 }
@@ -96,6 +97,18 @@ Status TextCodec::LoadBundle(ByteView bytes) {
 std::string_view TextCodec::GetTokenBytes(TokenId token) const {
   return std::ranges::count(end_tokens_, token) > 0 ? std::string_view()
                                                     : tokenizer_->GetTokenBytes(token);
+}
+
+// The template decides between the tags, or else the tokenizer does.
+void TextCodec::LoadReasoningTags() {
+  if (GetChatSupport().IsOk() && GetChatFormat().HasReasoning()) {
+    reasoning_tags_ = GetChatFormat().GetReasoningTags();
+  } else if (tokenizer_->FindAddedToken(kMistralReasoningTags.end)) {
+    reasoning_tags_ = kMistralReasoningTags;
+  }
+  const std::optional<TokenId> start = tokenizer_->FindAddedToken(reasoning_tags_.start);
+  const std::optional<TokenId> end = tokenizer_->FindAddedToken(reasoning_tags_.end);
+  if (start && end) reasoning_tokens_ = {*start, *end};
 }
 
 void TextCodec::LoadTextMarkers() {

@@ -17,6 +17,11 @@
 
 namespace codedlm::text {
 
+struct ReasoningTokens {
+  TokenId start = 0;
+  TokenId end = 0;
+};
+
 // A model's tokenizer, chat format and token limits. Immutable, so any thread may call it.
 class TextCodec {
  public:
@@ -36,6 +41,9 @@ class TextCodec {
   std::string_view GetTokenSpelling(TokenId token) const;
   // The names of the special tokens, by id.
   const std::map<TokenId, std::string>& GetSpecialTokens() const { return *special_tokens_; }
+  const ReasoningTags& GetReasoningTags() const { return reasoning_tags_; }
+  // The ids of those tags, if each is an added token and the bundle has its token rules.
+  const std::optional<ReasoningTokens>& GetReasoningTokens() const { return reasoning_tokens_; }
   bool AddsLeadingSpace() const { return tokenizer_->AddsLeadingSpace(); }
 
   // Encodes a completion prompt: the model's leading tokens, unless `text` starts with them, then
@@ -64,6 +72,7 @@ class TextCodec {
   TextCodec(uint32_t vocabulary_size, uint32_t context_length)
       : vocabulary_size_(vocabulary_size), context_length_(context_length) {}
   Status LoadBundle(ByteView bytes);
+  void LoadReasoningTags();
   void LoadTextMarkers();
   Result<std::vector<TokenId>> EncodeText(const MarkedText& text,
                                           std::span<const TokenId> leading_tokens) const;
@@ -78,6 +87,8 @@ class TextCodec {
   std::shared_ptr<const Result<ChatFormat>> chat_format_;
   // The separators of turns that have no token which only the template can write.
   std::vector<std::string> text_markers_;
+  ReasoningTags reasoning_tags_;
+  std::optional<ReasoningTokens> reasoning_tokens_;
   Json sampling_defaults_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,6 +26,11 @@ class Tokenizer {
   virtual std::string_view GetTokenBytes(TokenId token) const = 0;
 
   virtual std::map<TokenId, std::string> ListSpecialTokens() const = 0;
+
+  // Returns the id of the added token `name`, special or not.
+  virtual std::optional<TokenId> FindAddedToken(std::string_view /*name*/) const {
+    return std::nullopt;
+  }
 
   // Whether the first word of a text is encoded with a space before it, as SentencePiece does.
   virtual bool AddsLeadingSpace() const = 0;

@@ -79,9 +79,8 @@ Status AppendNfc(std::string_view text, std::string& output) {
 }
 
 // Normalizes as Unicode 15 does, where a character of a later version stays and combines with none.
-Status NormalizeToNfc(std::string_view text, bool /*is_first*/, std::vector<std::string>& output) {
+Status AppendStableNfc(std::string_view text, std::string& normalized) {
   CODEDLM_RETURN_IF_ERROR(CheckCombiningMarks(text));
-  std::string& normalized = output.emplace_back();
   size_t start = 0;
   for (std::string_view rest = text; !rest.empty();) {
     const size_t offset = text.size() - rest.size();
@@ -91,6 +90,34 @@ Status NormalizeToNfc(std::string_view text, bool /*is_first*/, std::vector<std:
     normalized += text.substr(offset, start - offset);
   }
   return AppendNfc(text.substr(start), normalized);
+}
+
+Result<MarkedText> NormalizeToNfc(const MarkedText& text) {
+  MarkedText result;
+  const std::string_view bytes = text.GetText();
+  for (size_t start = 0, end = 0; start < bytes.size(); start = end) {
+    const bool is_markup = text.IsMarkup(start, 1);
+    while (end < bytes.size() && text.IsMarkup(end, 1) == is_markup) ++end;
+    std::string run;
+    CODEDLM_RETURN_IF_ERROR(AppendStableNfc(bytes.substr(start, end - start), run));
+    result.AppendText(
+        (is_markup ? MarkedText::FromMarkup : MarkedText::FromContent)(std::move(run)));
+  }
+  return result;
+}
+
+MarkedText ReplaceLiteral(const MarkedText& text, const std::string& literal,
+                          const MarkedText& replacement) {
+  MarkedText result;
+  size_t start = 0;
+  for (size_t end = 0;
+       !literal.empty() && (end = text.GetText().find(literal, start)) != std::string::npos;
+       start = end + literal.size()) {
+    result.AppendText(text.GetSubstring(start, end - start));
+    result.AppendText(replacement);
+  }
+  result.AppendText(text.GetSubstring(start));
+  return result;
 }
 
 void AddPrefixSpace(std::string& piece, bool /*is_first*/) {
@@ -135,7 +162,22 @@ Result<WordSplitter> WordSplitter::Create(const Json& description) {
   return splitter;
 }
 
+Result<MarkedText> WordSplitter::NormalizeText(MarkedText text) const {
+  for (const auto& normalize : normalizers_) {
+    if (text.GetText().empty()) break;
+    CODEDLM_ASSIGN_OR_RETURN(text, normalize(text));
+  }
+  return text;
+}
+
 Result<std::vector<std::string>> WordSplitter::SplitText(std::string text, bool is_first) const {
+  CODEDLM_ASSIGN_OR_RETURN(const MarkedText normalized_text,
+                           NormalizeText(MarkedText::FromMarkup(std::move(text))));
+  return SplitNormalizedText(normalized_text.GetText(), is_first);
+}
+
+Result<std::vector<std::string>> WordSplitter::SplitNormalizedText(std::string text,
+                                                                   bool is_first) const {
   std::vector<std::string> pieces;
   pieces.push_back(std::move(text));
   for (const Step& step : steps_) {
@@ -157,16 +199,20 @@ Status WordSplitter::AddNormalizer(const Json& normalizer) {
       CODEDLM_RETURN_IF_ERROR(AddNormalizer(step));
     }
   } else if (type == "NFC") {
-    steps_.emplace_back(NormalizeToNfc);
+    normalizers_.emplace_back(NormalizeToNfc);
   } else if (type == "Prepend") {
-    AddRewriteStep([prefix = normalizer.at("prepend").get<std::string>()](
-                       std::string& piece, bool /*is_first*/) { piece.insert(0, prefix); });
+    normalizers_.emplace_back(
+        [prefix = normalizer.at("prepend").get<std::string>()](const MarkedText& text) {
+          MarkedText result = MarkedText::FromMarkup(prefix);
+          result.AppendText(text);
+          return result;
+        });
   } else if (type == "Replace" && literal_pattern.is_string()) {
-    AddRewriteStep([pattern = literal_pattern.get<std::string>(),
-                    content = normalizer.at("content").get<std::string>()](std::string& piece,
-                                                                           bool /*is_first*/) {
-      piece = boost::algorithm::replace_all_copy(piece, pattern, content);
-    });
+    normalizers_.emplace_back(
+        [literal = literal_pattern.get<std::string>(),
+         replacement = MarkedText::FromMarkup(normalizer.at("content"))](const MarkedText& text) {
+          return ReplaceLiteral(text, literal, replacement);
+        });
   } else if (!normalizer.is_null()) {
     return MakeUnsupportedError("normalizer", normalizer);
   }

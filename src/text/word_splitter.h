@@ -8,6 +8,7 @@
 
 #include "base/json.h"
 #include "base/status.h"
+#include "text/jinja/marked_text.h"
 
 namespace codedlm::text {
 
@@ -26,8 +27,13 @@ class WordSplitter {
   // Json::exception.
   static Result<WordSplitter> Create(const Json& description);
 
+  // Applies the normalizer. Text that it inserts is markup, and NFC never joins markup with
+  // content.
+  Result<MarkedText> NormalizeText(MarkedText text) const;
   // `text` is valid UTF-8, and `is_first` tells whether it starts the prompt.
   Result<std::vector<std::string>> SplitText(std::string text, bool is_first) const;
+  // As SplitText, for a result of NormalizeText or a part of one.
+  Result<std::vector<std::string>> SplitNormalizedText(std::string text, bool is_first) const;
 
  private:
   // Appends to `output` what one non-empty `piece` becomes.
@@ -44,6 +50,7 @@ class WordSplitter {
   Status AddSplitStep(std::string_view pattern, bool keeps_gaps = true);
   void AddRewriteStep(std::function<void(std::string& piece, bool is_first)> rewrite);
 
+  std::vector<std::function<Result<MarkedText>(const MarkedText&)>> normalizers_;
   std::vector<Step> steps_;
 };
 

@@ -1,4 +1,4 @@
-"""Open WebUI from PyPI, in a browser, on SmolLM2-135M-Instruct; `./test webui` runs this test."""
+"""Open WebUI from PyPI, in a browser, on SmolLM2-360M-Instruct; `./test webui` runs this test."""
 
 import os
 import socket
@@ -15,7 +15,7 @@ from station_checks import start_checked_station
 
 @pytest.fixture
 def replica(tmp_path):
-    model = import_model("HuggingFaceTB/SmolLM2-135M-Instruct", tmp_path / "model")
+    model = import_model("HuggingFaceTB/SmolLM2-360M-Instruct", tmp_path / "model")
     arguments = ["--coordinator-option", 'request_defaults={"temperature": 0, "max_tokens": 20}']
     with start_checked_station(model, tmp_path / "station", arguments) as station:
         yield station.replicas[0]

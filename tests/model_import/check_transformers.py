@@ -1,6 +1,7 @@
 """Tests that need PyTorch and the Hugging Face hub; `./test import` runs them."""
 
 import json
+import random
 from pathlib import Path
 
 import pytest
@@ -13,7 +14,13 @@ from load_tool.station import get_binary_path, run_command
 from model_import.checkpoints import (
     BASE_CONFIG,
     CASES,
+    LLAMA3,
+    MISTRAL,
     PROMPT,
+    QWEN2,
+    QWEN3,
+    SMOLLM3,
+    YARN,
     compute_rms_difference,
     import_model,
     run_reference,
@@ -45,8 +52,42 @@ def test_recording_and_logits_match_transformers(tmp_path, case):
     assert compute_rms_difference(response["logits"], expected) / 65536 < TOLERANCES[8]
 
 
+def draw_config_changes(generator):
+    """Returns a family with seeded shapes, and RoPE keys in any of their locations."""
+    changes = generator.choice([{}, MISTRAL, QWEN2, QWEN3, SMOLLM3]) | {
+        "head_dim": generator.choice([16, 32, 48]),
+        "num_key_value_heads": generator.choice([1, 2, 3, 6]),
+        "tie_word_embeddings": generator.random() < 0.5,
+        "rms_norm_eps": generator.choice([1e-5, 1e-6]),
+    }
+    theta = {"rope_theta": generator.choice([300.0, 1e4, 1e6])}
+    linear = {"rope_type": "linear", "factor": 2.0}
+    scaling = generator.choice([linear, LLAMA3, YARN, YARN | {"mscale": 1, "mscale_all_dim": 0}])
+    forms = [
+        theta | {"rope_scaling": scaling},
+        theta | {"rope_parameters": scaling},
+        theta | {"rope_parameters": theta | scaling, "rope_scaling": scaling},
+        {"rope_parameters": theta | scaling},
+        {"rope_scaling": theta | scaling},
+    ]
+    return changes | generator.choice(forms)
+
+
+@pytest.mark.parametrize("seed", range(25))
+def test_generated_configuration_matches_transformers(tmp_path, seed):
+    source = write_checkpoint(tmp_path / "source", draw_config_changes(random.Random(seed)))
+    expected = compute_logits(load_model(source), PROMPT).numpy() * 65536
+    (response,) = run_reference(
+        import_model(source, tmp_path / "output", "--weight-bits=8"), [PROMPT], "--logits"
+    )
+    assert compute_rms_difference(response["logits"], expected) / 65536 < TOLERANCES[8]
+
+
 @pytest.mark.parametrize("is_tied", [False, True])
-@pytest.mark.parametrize(("model_type", "case"), [("gemma3", "gemma3"), ("mistral3", "ministral3")])
+@pytest.mark.parametrize(
+    ("model_type", "case"),
+    [("gemma3", "gemma3"), ("mistral3", "ministral3"), ("mistral3", "mistral")],
+)
 def test_text_model_of_a_multimodal_checkpoint_matches_transformers(
     tmp_path, model_type, case, is_tied
 ):
@@ -130,13 +171,20 @@ def test_adapter_logits_match_peft(tmp_path, case, options):
     assert error < min(TOLERANCES[8], compute_rms_difference(base_logits, expected) / 3)
 
 
+@pytest.mark.parametrize("saved_modules", [None, ["lm_head"], ["embed_tokens", "lm_head"]], ids=str)
 @pytest.mark.parametrize("case", ["llama", "llama_dynamic_tied"])
-def test_adapter_with_added_tokens_matches_peft(tmp_path, case):
+def test_adapter_with_added_tokens_matches_peft(tmp_path, case, saved_modules):
     source = write_checkpoint(tmp_path / "source", CASES[case])
     torch.manual_seed(1)
     base = load_model(source)
     base.resize_token_embeddings(304, mean_resizing=False)
-    model = get_peft_model(base, LoraConfig(target_modules=["o_proj"], init_lora_weights=False))
+    config = LoraConfig(
+        target_modules=["o_proj"], init_lora_weights=False, modules_to_save=saved_modules
+    )
+    model = get_peft_model(base, config)
+    for name, parameter in model.named_parameters():
+        if "modules_to_save" in name:
+            parameter.data += torch.randn_like(parameter) / 30
     model.eval().save_pretrained(source)
     assert_refused(source, "embed_tokens.weight has shape [304,96]")
     base.config.save_pretrained(source)
@@ -150,7 +198,7 @@ def test_adapter_with_added_tokens_matches_peft(tmp_path, case):
 
 def test_real_model_perplexity_is_near_that_of_float():
     source = snapshot_download(
-        "HuggingFaceTB/SmolLM2-135M-Instruct", allow_patterns=["*.json", "*.safetensors"]
+        "HuggingFaceTB/SmolLM2-360M-Instruct", allow_patterns=["*.json", "*.safetensors"]
     )
     pages = sorted((Path(__file__).parents[2] / "docs").rglob("*.md"))
     text = "\n".join(page.read_text() for page in pages)

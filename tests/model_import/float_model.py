@@ -44,7 +44,10 @@ def compare_perplexity(source_directory, text, window_lengths, token_count):
     with tempfile.TemporaryDirectory() as temporary:
         imported = {
             bits: import_model(
-                source_directory, Path(temporary, str(bits)), f"--weight-bits={bits}"
+                source_directory,
+                Path(temporary, str(bits)),
+                f"--weight-bits={bits}",
+                "--max-divergence=10",
             )
             for bits in (8, 5, 4)
         }

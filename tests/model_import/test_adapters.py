@@ -15,6 +15,7 @@ from model_import.checkpoints import (
     compute_rms_difference,
     draw_tensors,
     import_model,
+    run_import,
     run_reference,
     write_checkpoint,
     write_safetensors,
@@ -138,6 +139,15 @@ def test_saved_modules_replace_the_base_tensors(tmp_path):
     assert_adapter_gives(tmp_path, {}, adapter | saved, config_changes, merged | saved)
 
 
+def test_saved_module_may_have_the_copies_of_its_wrapper(tmp_path):
+    tensors = draw_tensors(BASE_CONFIG)
+    adapter, merged = draw_adapter(tensors, {QUERY: (4, 2)})
+    merged["lm_head.weight"] = trained = tensors["lm_head.weight"][::-1]
+    adapter["lm_head.weight"] = adapter["lm_head.modules_to_save.weight"] = trained
+    adapter["lm_head.original_module.weight"] = tensors["lm_head.weight"]
+    assert_adapter_gives(tmp_path, {}, adapter, {"modules_to_save": ["lm_head"]}, merged)
+
+
 @pytest.fixture
 def adapter():
     return draw_adapter(draw_tensors(BASE_CONFIG), {QUERY: (4, 2)})[0]
@@ -199,6 +209,45 @@ def test_adapter_is_not_applied_to_merged_weights(tmp_path):
     adapter, merged = draw_adapter(draw_tensors(BASE_CONFIG), {QUERY: (4, 2), DOWN: (4, 2)})
     source = write_checkpoint(tmp_path / "source", {}, lambda tensors: tensors.update(merged))
     assert_refused(write_adapter(source, adapter), "already contain this adapter")
+
+
+@pytest.mark.parametrize(
+    "location",
+    [
+        "directory",
+        "cache",
+        pytest.param(
+            "elsewhere",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="An adapter has only the name of its base model",
+            ),
+        ),
+    ],
+)
+@pytest.mark.parametrize("weights", ["other", "merged"])
+def test_adapter_is_merged_only_into_its_base_model(tmp_path, monkeypatch, location, weights):
+    monkeypatch.setenv("HF_HUB_CACHE", str(tmp_path / "cache"))
+    repository = tmp_path / location / "models--owner--base"
+    base = write_checkpoint(repository / "snapshots/0123")
+    (repository / "refs").mkdir()
+    (repository / "refs/main").write_text("0123")
+    config = {"base_model_name_or_path": str(base) if location == "directory" else "owner/base"}
+    tensors = draw_tensors(BASE_CONFIG)
+    # As weak as an adapter after a few steps of training.
+    adapter, changed = draw_adapter(tensors, {QUERY: (4, 0.002)})
+    config["lora_alpha"] = 0.008
+    if weights == "other":
+        changed = {f"{QUERY}.weight": tensors[f"{QUERY}.weight"][::-1]}
+    source = write_checkpoint(tmp_path / "right", {"torch_dtype": "bfloat16"})
+    result = run_import(
+        write_adapter(source, adapter, config), source / "output", "--weight-bits=8"
+    )
+    if result.returncode != 0:
+        pytest.fail(result.stderr)
+    source = write_checkpoint(tmp_path / "wrong", {}, lambda values: values.update(changed))
+    assert_refused(write_adapter(source, adapter, config), QUERY, "the adapter's base model")
 
 
 def test_pytorch_copy_of_the_adapter_must_hold_the_same_weights(tmp_path):

@@ -50,6 +50,25 @@ def test_inaccurate_conversion_fails_and_keeps_the_previous_model(tmp_path, bits
     assert import_with_float_loss(source, bits, "--max-divergence=10", VERSION_1)[0] > 0.1
 
 
+def test_limit_applies_to_the_rounding_of_the_weights(tmp_path):
+    """This model's divergence is about 0.001 nats at 8 bits, and 0.03 at 5 bits."""
+    source, output = write_checkpoint(tmp_path / "source"), tmp_path / "output"
+    result = run_import(source, output, "--weight-bits=5", "--max-divergence=0.01")
+    assert result.returncode == 1
+    assert re.search(r"the 5-bit model has a KL .* above --max-divergence 0.01", result.stderr)
+    assert not list(output.iterdir())
+    import_model(source, output, "--max-divergence=0.01")
+    expected = import_model(source, tmp_path / "expected", "--weight-bits=8")
+    assert (output / "model.bin").read_bytes() == (expected / "model.bin").read_bytes()
+
+
+def test_error_for_a_limit_of_zero_is_short(tmp_path):
+    result = run_import(tmp_path, tmp_path / "output", "--max-divergence=0")
+    assert result.returncode != 0
+    assert "--max-divergence" in result.stderr
+    assert len(result.stderr) < 200
+
+
 def write_biased_checkpoint(directory, changes, key_channel=7):
     """The slowest RoPE pair, channels 7 and 15, has only a bias of 300 in the queries and keys."""
 

@@ -194,14 +194,18 @@ def write_pytorch_shards(directory, tensors):
         (directory / f"pytorch_model-0000{index + 1}-of-00002.bin").write_bytes(data + b"PK")
 
 
-def test_pytorch_files_must_hold_the_same_weights(tmp_path):
+@pytest.mark.parametrize(
+    ("name", "index"),
+    [(UP_NAME, slice(-20, None)), (UP_NAME, (101, 57)), ("model.norm.weight", 95)],
+)
+def test_pytorch_files_must_hold_the_same_weights(tmp_path, name, index):
     source = write_checkpoint(tmp_path / "source")
     tensors = draw_tensors(BASE_CONFIG)
     write_pytorch_shards(source, tensors)
     import_model(source, tmp_path / "same", "--weight-bits=8")
-    tensors[UP_NAME][-20:] *= 1.01
+    tensors[name][index] *= 1.01
     write_pytorch_shards(source, tensors)
-    assert_refused(source, "ambiguous", "pytorch_model", UP_NAME)
+    assert_refused(source, "ambiguous", "pytorch_model", name)
 
 
 def test_failed_import_keeps_the_previous_model(tmp_path):

@@ -1,8 +1,14 @@
 """Constructs that few templates use give the text that Jinja2 gives."""
 
+import json
+import subprocess
+
 import pytest
 from test_chat_templates import save_tokenizer
 from tokenizer_support import tokenize_requests
+
+from clock_offset import make_clock_launcher
+from load_tool.station import get_binary_path
 
 VARIABLES = {
     "crops": [{"plant": {"names": ["maize"], "kg": 2.0}}, {"plant": {"names": ["rye"], "kg": 0}}],
@@ -43,6 +49,14 @@ def render_construct(directory, source):
         "{% set g = crops|map(attribute='plant.kg') %}{{ g|list }}{{ g|list }}",
         "{% set g = crops|rejectattr('x') %}{{ g|list|length }}{{ g|list }}",
         "{% set g = crops[0]|items %}{% for k, v in g %}{{ k }}{% endfor %}{{ g|list }}",
+        "{% set m = {'items': 1, 'pop': 2} %}{{ m.items is mapping }}{{ m.items == 1 }}{{ m.pop }}",
+        "{{ crops[0]['items'] is defined }}{{ 1 if crops[0].keys }}{{ crops[0].items.x }}",
+        "{{ (1,) }}{{ (1, 'a')[:2] }}{{ crops[0].plant|items|list }}{{ (1, 2) == [1, 2] }}",
+        "{{ ['a\u00a0\u00ad\u200b\u2028\U000e0001\u00e9'] }}",
+        "a\u00a0\u3000{%- if 1 -%}\u2003\u00a0b\n\u00a0{% endif %}c",
+        "{% set a = 1 %}{% generation %}{% set a = 2 %}{{ a }}{% endgeneration %}{{ a }}",
+        "{% macro f() %}{% endmacro %}{{ raise_exception is defined }}{{ f is defined }}",
+        "{{ '[ARGS]' + crops|tojson|safe }}",
     ],
 )
 def test_construct_matches_jinja2(tmp_path, source):
@@ -68,3 +82,31 @@ def test_generator_that_is_used_as_a_list_raises_as_in_jinja2(tmp_path, expressi
 def test_read_of_a_generator_with_an_unfinished_loop_is_refused(tmp_path, source):
     output, _ = render_construct(tmp_path, GENERATOR + source)
     assert "unsupported read of a generator" in str(output["error"])
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected_error"),
+    [
+        ("crops[0].keys()", "a view of a mapping"),
+        ("range(3)", "a range"),
+        ("crops[0].items", "type function"),
+        ("'<a>' + 'b'|safe", "HTML escaping"),
+        ("strftime_now('%d %Z')", "directive %Z"),
+        ("strftime_now('%S.%f')", "directive %f"),
+    ],
+)
+def test_output_that_would_differ_from_jinja2_is_refused(tmp_path, expression, expected_error):
+    output, _ = render_construct(tmp_path, "{{ " + expression + " }}")
+    assert expected_error in str(output["error"])
+
+
+def test_clock_that_was_never_set_gives_no_date(tmp_path):
+    save_tokenizer(tmp_path, "smollm2", "{{ strftime_now('%Y') }} {{ messages[-1].content }}")
+    launcher = make_clock_launcher(days=-50 * 365)
+    result = subprocess.run(
+        [*launcher, get_binary_path(), "model", "tokenize", "--source", tmp_path],
+        input=json.dumps({"messages": [{"role": "user", "content": "Q"}]}),
+        capture_output=True,
+        text=True,
+    )
+    assert "the coordinator's clock is not set" in result.stdout

@@ -5,7 +5,6 @@ import json
 import pytest
 import sentencepiece
 from huggingface_hub import snapshot_download
-from huggingface_hub.errors import HfHubHTTPError, LocalEntryNotFoundError
 from tokenizer_support import (
     SPECIAL_TOKENS,
     build_tokenizer,
@@ -119,7 +118,7 @@ def test_added_tokens_strip_adjacent_whitespace(tmp_path):
     assert_same_tokens(tmp_path, texts, lambda text: tokenizer.encode(text).ids)
 
 
-def train_sentencepiece(directory, model_type):
+def train_sentencepiece(directory, model_type, **options):
     sentencepiece.SentencePieceTrainer.train(
         sentence_iterator=iter(generate_texts(500)),
         model_prefix=directory / "tokenizer",
@@ -132,6 +131,7 @@ def train_sentencepiece(directory, model_type):
         allow_whitespace_only_pieces=True,
         split_digits=True,
         minloglevel=2,
+        **options,
     )
 
 
@@ -280,19 +280,8 @@ def test_published_gpt2_files_match_hugging_face():
     assert_same_tokens(directory, texts, lambda text: tokenizer.encode(text).ids)
 
 
-def download_json_files(name):
-    """Skips the test if the hub, which may be a mirror of some models, lacks the model `name`."""
-    try:
-        return snapshot_download(name, allow_patterns="*.json")
-    except (HfHubHTTPError, LocalEntryNotFoundError) as error:
-        response = getattr(error, "response", None) or getattr(error.__cause__, "response", None)
-        if response is None or response.status_code not in (403, 404):
-            raise
-        pytest.skip(f"the hub answers {response.status_code} for {name}")
-
-
 def test_published_smollm2_files_match_hugging_face():
-    directory = download_json_files("HuggingFaceTB/SmolLM2-135M-Instruct")
+    directory = snapshot_download("HuggingFaceTB/SmolLM2-360M-Instruct", allow_patterns="*.json")
     tokenizer = Tokenizer.from_file(f"{directory}/tokenizer.json")
     texts = generate_texts(2000, ["<|im_start|>", "<|im_end|>"])
     assert_same_tokens(directory, texts, lambda text: tokenizer.encode(text).ids)

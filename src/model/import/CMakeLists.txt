@@ -1,1 +1,2 @@
-codedlm_add_module(import DEPENDS codedlm_kernels codedlm_model codedlm_sampling codedlm_text)
+codedlm_add_module(import DEPENDS codedlm_kernels codedlm_model codedlm_request codedlm_sampling
+                   codedlm_text)

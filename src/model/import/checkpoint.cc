@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/json.h"
+#include "model/import/adapter_base.h"
 #include "model/import/lora_adapter.h"
 #include "model/import/pytorch_copy.h"
 
@@ -87,6 +90,21 @@ Result<SourceTensors> SelectTextTensors(SourceTensors tensors) {
   return selected;
 }
 
+// Adds the prefix that a checkpoint of the model without its head lacks, and gives a tied matrix
+// the name of the embeddings.
+SourceTensors RestoreTensorNames(SourceTensors tensors, bool has_tied_embeddings) {
+  if (!tensors.contains(kEmbeddingsName) && tensors.contains("embed_tokens.weight")) {
+    for (auto& [name, tensor] : std::exchange(tensors, {}))
+      tensors.emplace(name == kLanguageModelHeadName ? name : "model." + name, std::move(tensor));
+  }
+  if (const auto head = tensors.find(kLanguageModelHeadName);
+      has_tied_embeddings && head != tensors.end()) {
+    tensors.emplace(kEmbeddingsName, head->second);
+    if (tensors.at(kEmbeddingsName).name == head->second.name) tensors.erase(head);
+  }
+  return tensors;
+}
+
 SourceLayer TakeLayer(const SourceConfig& source, uint32_t index, TensorSelector& selector) {
   const ModelConfig& config = source.model;
   const auto take_matrix = [&](std::string_view name, uint64_t row_count, uint64_t column_count) {
@@ -158,13 +176,15 @@ Result<Checkpoint> OpenCheckpoint(const std::filesystem::path& directory, const 
     }
     CODEDLM_ASSIGN_OR_RETURN(tensors, SelectTextTensors(std::move(tensors)));
   }
+  tensors = RestoreTensorNames(std::move(tensors), config.has_tied_embeddings);
+  Checkpoint checkpoint{.has_adapter = files.has_adapter};
   if (files.has_adapter) {
+    CODEDLM_ASSIGN_OR_RETURN(checkpoint.unverified_base_name, CheckAdapterBase(directory, tensors));
     CODEDLM_RETURN_IF_ERROR(ApplyLoraAdapter(directory, config.has_tied_embeddings, tensors));
   }
   TensorSelector selector(std::move(tensors));
   const ModelConfig& model = config.model;
   const std::vector<uint64_t> embedding_shape = {model.vocabulary_size, model.hidden_size};
-  Checkpoint checkpoint{.has_adapter = files.has_adapter};
   checkpoint.embeddings = selector.TakeTensor(kEmbeddingsName, embedding_shape);
   checkpoint.language_model_head =
       config.has_tied_embeddings && !selector.HasTensor(kLanguageModelHeadName)

@@ -4,16 +4,17 @@
 #include <limits>
 #include <optional>
 
+#include "base/json.h"
 #include "model/default_precision.h"
 #include "model/import/calibration_text.h"
 #include "model/import/float_reference.h"
-#include "model/import/generation_config.h"
 #include "model/import/precision_selection.h"
 #include "model/import/source_directory.h"
 #include "model/import/source_layers.h"
 #include "model/import/tensor_importer.h"
 #include "model/model_directory_lock.h"
 #include "model/model_sections.h"
+#include "request/completion_request.h"
 
 namespace codedlm::model {
 namespace {
@@ -91,9 +92,19 @@ class Importer {
       progress_.ReportMessage(fmt::format("warning: chat requests will be refused: {}",
                                           codec.GetChatSupport().GetMessage()));
     }
+    CODEDLM_RETURN_IF_ERROR(
+        request::ParseCompletionRequest(R"({"prompt": [0], "max_tokens": 1})", codec)
+            .GetStatus()
+            .AddContext("the decoding settings of generation_config.json or config.json"));
     if (config_.is_multimodal)
       progress_.ReportMessage("importing the text model without the vision model");
     if (checkpoint_.has_adapter) progress_.ReportMessage("merging the directory's LoRA adapter");
+    if (!checkpoint_.unverified_base_name.empty()) {
+      progress_.ReportMessage(fmt::format(
+          "warning: the adapter's base model {} is not on this machine, so the weights cannot be "
+          "compared with it",
+          AbbreviateJson(checkpoint_.unverified_base_name)));
+    }
     if (!options_.calibration_path.empty()) {
       Result<CalibrationText> text =
           ReadCalibrationText(options_.calibration_path, codec, config_.model.context_length);
@@ -117,6 +128,9 @@ class Importer {
                                           options_.output_directory / kModelFileName));
     return std::move(loss_);
   }
+
+  // Whether ImportModel has failed only because of the rounding to fewer than 8 bits.
+  bool NeedsMoreBits() const { return needs_more_bits_; }
 
  private:
   Status WriteModel(const SourceConfig& config, const std::filesystem::path& directory) {
@@ -196,7 +210,13 @@ class Importer {
       loss.AddSequence(text_.held_out[index], eight_bit_logits_[index], runner.GetLogits(index),
                        pool_);
     }
-    return {};
+    const double divergence = loss_.against_float.GetDivergence() + loss.GetDivergence();
+    needs_more_bits_ = divergence > options_.max_divergence;
+    if (!needs_more_bits_) return {};
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the {}-bit model has a KL divergence of {:.4f} nats from the float model, "
+                     "above --max-divergence {}; --weight-bits 8 and --no-narrow-cache lose less",
+                     options_.weight_bits, divergence, options_.max_divergence);
   }
 
   const ImportOptions& options_;
@@ -208,6 +228,7 @@ class Importer {
   CalibrationText text_;
   std::vector<TokenId> comparison_tokens_;
   ImportLoss loss_;
+  bool needs_more_bits_ = false;
   std::vector<MatrixCalibration> calibrations_;
   std::vector<std::vector<int32_t>> eight_bit_logits_;  // By held-out sequence.
 };
@@ -238,7 +259,6 @@ Result<ImportLoss> ImportModel(const ImportOptions& options, ThreadPool& pool) {
   CODEDLM_RETURN_IF_ERROR(CheckSourceDirectory(options.source_directory));
   // Precedes config.json, which a directory with only an adapter lacks.
   CODEDLM_ASSIGN_OR_RETURN(const WeightFiles files, ListWeightFiles(options.source_directory));
-  CODEDLM_RETURN_IF_ERROR(CheckGenerationConfig(options.source_directory));
   CODEDLM_ASSIGN_OR_RETURN(SourceConfig config,
                            ReadSourceConfig(options.source_directory, options.weight_bits));
   config.model.context_length = std::min(config.model.context_length, options.max_context_length);
@@ -248,8 +268,16 @@ Result<ImportLoss> ImportModel(const ImportOptions& options, ThreadPool& pool) {
   CODEDLM_ASSIGN_OR_RETURN(Checkpoint checkpoint,
                            OpenCheckpoint(options.source_directory, files, config));
   CODEDLM_ASSIGN_OR_RETURN(Bytes bundle, text::ImportTextBundle(options.source_directory));
-  return Importer(options, std::move(config), std::move(checkpoint), std::move(bundle), pool)
-      .ImportModel();
+  Importer importer(options, std::move(config), std::move(checkpoint), std::move(bundle), pool);
+  Result<ImportLoss> loss = importer.ImportModel();
+  if (!importer.NeedsMoreBits() || !options.falls_back_to_eight_bits) return loss;
+  if (options.on_message)
+    options.on_message(
+        fmt::format("importing at 8 bits, because {}", loss.GetStatus().GetMessage()));
+  ImportOptions eight_bit_options = options;
+  eight_bit_options.weight_bits = 8;
+  eight_bit_options.calibration_path.clear();
+  return ImportModel(eight_bit_options, pool);
 }
 
 }  // namespace codedlm::model

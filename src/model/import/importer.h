@@ -22,8 +22,11 @@ struct ImportOptions {
   uint32_t weight_bits = 5;                                // 4, 5 or 8.
   uint32_t arithmetic_version = kLatestArithmeticVersion;  // The highest that may be used.
   std::optional<bool> has_narrow_cache;                    // Replaces the version's default.
-  // The import fails if the 8-bit model's KL divergence from the float model exceeds this, in nats.
+  // The limit of the KL divergence from the float model, in nats. That of a model below 8 bits is
+  // the sum of both parts of its ImportLoss.
   double max_divergence = kMaxExpectedDivergence;
+  // Whether a model that exceeds that limit only by its `weight_bits` gets 8 bits, and no error.
+  bool falls_back_to_eight_bits = false;
   uint32_t max_context_length = UINT32_MAX;  // Lowers the context length of the source.
   // A text file. Empty lets the model sample its own calibration text.
   std::filesystem::path calibration_path;

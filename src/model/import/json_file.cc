@@ -25,10 +25,6 @@ Result<Json> ReadJsonFile(const std::filesystem::path& path) {
   return object;
 }
 
-bool IsSet(const Json& value) {
-  return !value.empty() && value != false && value != 0 && value != Json("");
-}
-
 Status MakeUnsupportedError(const Json& object, std::string_view key, std::string_view expected) {
   const Json& value = GetMember(object, key);
   if (value.is_null()) {

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/json.h"
 #include "base/status.h"
+#include "text/settings_file.h"
 
 // Reads the JSON files of a Hugging Face directory. Errors name the key and its value.
 
@@ -19,8 +20,7 @@ inline constexpr uint64_t kMaxJsonFileSize = 16 << 20;
 Result<Bytes> ReadJsonText(const std::filesystem::path& path);
 Result<Json> ReadJsonFile(const std::filesystem::path& path);
 
-// Returns false for null, false, 0, and an empty string, array or object.
-bool IsSet(const Json& value);
+using text::IsSet;
 
 // `expected` completes the sentence "expected ...".
 Status MakeUnsupportedError(const Json& object, std::string_view key, std::string_view expected);

@@ -78,11 +78,15 @@ class AdapterMerger {
   Status MergeAdapter(bool has_tied_embeddings) {
     // A wrapped module's own weights stay tied, whereas copies and updates affect one module.
     ReplaceTensors(".base_layer.");
+    ReplaceTensors(".original_module.");
     const auto embeddings = tensors_.find(kEmbeddingsName);
     if (has_tied_embeddings && embeddings != tensors_.end()) {
       tensors_.emplace(kLanguageModelHeadName, embeddings->second);
       ReplaceTensors(".base_layer.");
+      ReplaceTensors(".original_module.");
     }
+    ReplaceTensors(".modules_to_save.");
+    // PEFT loads this copy last.
     ReplaceTensors(".");
     for (auto& [name, tensor] : tensors_) {
       if (name.ends_with(".weight") && tensor.shape.size() == 2 && tensor.shape[1] > 0) {

@@ -8,9 +8,9 @@
 
 namespace codedlm::model {
 
-// Fails if `directory` has files `prefix`*.bin that lack a sample of the bytes of any matrix
-// in `tensors`. Those files then hold another model, or the same one in another dtype. Reads each
-// of them once, and does not parse it.
+// Fails if `directory` has files `prefix`*.bin that lack the bytes of any tensor of 64 bytes or
+// more in `tensors`. Those files then hold another model, or the same one in another dtype. Does
+// not parse them.
 Status CheckPytorchCopy(const std::filesystem::path& directory, std::string_view prefix,
                         const SourceTensors& tensors);
 

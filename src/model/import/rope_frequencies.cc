@@ -11,6 +11,12 @@ namespace {
 
 constexpr double kTurn = 2 * std::numbers::pi;
 
+// The last two change nothing.
+constexpr std::string_view kRopeKeys =
+    "attention_factor beta_fast beta_slow factor high_freq_factor llama_4_scaling_beta "
+    "low_freq_factor mscale mscale_all_dim original_max_position_embeddings partial_rotary_factor "
+    "rope_theta rope_type truncate type finetuned max_position_embeddings";
+
 struct RopeParameters {
   double theta = 0;
   double factor = 1;  // Divides the frequencies that are interpolated.
@@ -38,9 +44,13 @@ Status ApplyLlama3Scaling(const Json& rope, const RopeParameters& parameters,
 }
 
 Result<double> ParseYarnAttentionFactor(const Json& rope, double factor) {
-  const auto compute_factor = [&](double weight) { return 1 + 0.1 * weight * std::log(factor); };
-  const bool has_numerator = !GetMember(rope, "mscale").is_null();
-  const bool has_denominator = !GetMember(rope, "mscale_all_dim").is_null();
+  const auto compute_factor = [&](double mscale) { return 1 + 0.1 * mscale * std::log(factor); };
+  // These are the defaults of the programs that define both keys.
+  const bool has_denominator = IsSet(GetMember(rope, "mscale_all_dim"));
+  const Json& weight = GetMember(rope, "mscale");
+  if (!has_denominator && (weight.is_null() || weight == 1))
+    return GetPositiveNumber(rope, "attention_factor", compute_factor(1));
+  const bool has_numerator = !weight.is_null();
   // transformers ignores one without the other, and other programs do not.
   if (has_numerator != has_denominator) {
     return MakeUnsupportedError(rope, has_numerator ? "mscale" : "mscale_all_dim",
@@ -48,9 +58,8 @@ Result<double> ParseYarnAttentionFactor(const Json& rope, double factor) {
   }
   CODEDLM_ASSIGN_OR_RETURN(const double numerator, GetPositiveNumber(rope, "mscale", 1));
   CODEDLM_ASSIGN_OR_RETURN(const double denominator, GetPositiveNumber(rope, "mscale_all_dim", 1));
-  return GetPositiveNumber(
-      rope, "attention_factor",
-      compute_factor(numerator) / (has_denominator ? compute_factor(denominator) : 1));
+  return GetPositiveNumber(rope, "attention_factor",
+                           compute_factor(numerator) / compute_factor(denominator));
 }
 
 Status ApplyYarnScaling(const Json& rope, const RopeParameters& parameters,
@@ -87,30 +96,50 @@ Result<RopeParameters> ParseRopeParameters(const Json& rope, bool is_scaled,
   CODEDLM_ASSIGN_OR_RETURN(parameters.theta, GetPositiveNumber(rope, "rope_theta", 10000));
   if (parameters.theta <= 1) return MakeUnsupportedError(rope, "rope_theta", "more than 1");
   if (!is_scaled) return parameters;
-  CODEDLM_ASSIGN_OR_RETURN(parameters.factor, GetPositiveNumber(rope, "factor"));
-  if (parameters.factor < 1) return MakeUnsupportedError(rope, "factor", "at least 1");
   CODEDLM_ASSIGN_OR_RETURN(
       parameters.original_context_length,
       GetPositiveNumber(rope, "original_max_position_embeddings", max_position_count));
+  std::optional<double> default_factor;
+  if (GetMember(rope, "rope_type") == "yarn" && rope.contains("original_max_position_embeddings"))
+    default_factor = max_position_count / parameters.original_context_length;
+  CODEDLM_ASSIGN_OR_RETURN(parameters.factor, GetPositiveNumber(rope, "factor", default_factor));
+  if (parameters.factor < 1) return MakeUnsupportedError(rope, "factor", "at least 1");
   return parameters;
+}
+
+// The versions of `transformers` disagree on which of two values counts.
+Status MergeRopeKey(const std::string& name, const Json& value, Json& rope) {
+  if (value.is_null() || *rope.emplace(name, value).first == value) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} is {}, and elsewhere in the file it is {}; delete the wrong one", name,
+                   AbbreviateJson(value), AbbreviateJson(rope[name]));
 }
 
 }  // namespace
 
 Result<Json> CollectRopeKeys(const Json& config) {
-  const std::string_view key =
-      GetMember(config, "rope_scaling").empty() ? "rope_parameters" : "rope_scaling";
-  Json rope = GetMember(config, key);
-  if (!rope.is_null() && !rope.is_object()) return MakeUnsupportedError(config, key, "an object");
-  for (const Json& value : rope) {
-    if (value.is_object()) return MakeUnsupportedError(config, key, "the same for all layers");
+  Json rope = Json::object();
+  for (const char* name :
+       {"rope_theta", "partial_rotary_factor", "original_max_position_embeddings"}) {
+    CODEDLM_RETURN_IF_ERROR(MergeRopeKey(name, GetMember(config, name), rope));
   }
-  for (const char* name : {"rope_theta", "partial_rotary_factor"}) {
-    if (GetMember(rope, name).is_null()) rope[name] = GetMember(config, name);
+  for (const char* key : {"rope_parameters", "rope_scaling"}) {
+    const Json& table = GetMember(config, key);
+    if (!table.is_null() && !table.is_object())
+      return MakeUnsupportedError(config, key, "an object");
+    if (std::any_of(table.begin(), table.end(),
+                    [](const Json& value) { return value.is_object(); }))
+      return MakeUnsupportedError(config, key, "the same for all layers");
+    CODEDLM_RETURN_IF_ERROR(text::RefuseUnknownMembers(table, kRopeKeys).AddContext(key));
+    // `transformers` 5 saves this type for a model without scaling, and rope_scaling then adds one.
+    if (GetMember(rope, "rope_type") == "default" && !table.empty()) rope.erase("rope_type");
+    for (const auto& [name, value] : table.items()) {
+      // `transformers` keeps the former name beside a rope_type that replaces it.
+      if (name == "type" && IsSet(GetMember(table, "rope_type"))) continue;
+      CODEDLM_RETURN_IF_ERROR(
+          MergeRopeKey(name == "type" ? "rope_type" : name, value, rope).AddContext(key));
+    }
   }
-  if (rope["rope_type"].is_null()) rope["rope_type"] = Json(GetMember(rope, "type"));
-  const Json& original_length = GetMember(config, "original_max_position_embeddings");
-  if (!original_length.is_null()) rope["original_max_position_embeddings"] = original_length;
   return rope;
 }
 

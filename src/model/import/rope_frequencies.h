@@ -15,7 +15,8 @@ struct RopeSettings {
   double context_length = 0;          // Positions for which the frequencies are valid.
 };
 
-// Merges the RoPE keys of `config` into one object, with the precedence of transformers.
+// Merges the RoPE keys of `config` into one object. An unknown key, or one with two values, is an
+// error.
 Result<Json> CollectRopeKeys(const Json& config);
 
 // Reads the RoPE keys of a Hugging Face config.json, in the forms of transformers 4 and 5.

@@ -68,8 +68,10 @@ Status RefuseCustomCode(const Json& config) {
 
 // Within its length, a sliding window equals full attention.
 Result<uint32_t> GetContextLimit(const Json& config, const Family& family) {
-  bool has_window = family.model_type == "mistral" ||
-                    (family.model_type == "phi3" && config.contains("sliding_window"));
+  bool has_window =
+      family.model_type == "mistral" ||
+      ((family.model_type == "phi3" || family.model_type == "llama") &&
+       config.contains("sliding_window") && GetMember(config, "use_sliding_window") != false);
   if (family.model_type.starts_with("qwen")) {
     CODEDLM_ASSIGN_OR_RETURN(has_window, GetBoolean(config, "use_sliding_window", false));
   }
@@ -120,6 +122,7 @@ Result<SourceConfig> ParseSourceConfig(const Json& file_config, const Json& toke
   CODEDLM_RETURN_IF_ERROR(RefuseUnsupportedFunctions(config, family));
   CODEDLM_RETURN_IF_ERROR(RefuseUnsupportedSettings(config));
   CODEDLM_RETURN_IF_ERROR(RefuseCustomCode(config));
+  CODEDLM_RETURN_IF_ERROR(RefuseUnknownKeys(text_model));
   SourceConfig source = {.has_gemma_layers = family.has_gemma_layers,
                          .is_multimodal = is_multimodal,
                          .has_fused_matrices = family.has_fused_matrices};

@@ -22,6 +22,7 @@ struct Family {
   // GELU, output norms, norm weights that are stored less 1, and scaled embeddings.
   bool has_gemma_layers = false;
   std::string_view other_defaults = "{}";  // A JSON object with values for absent keys.
+  std::string_view other_keys;  // Of config.json, that only this family has. Space-separated.
   // Of the model that combines this text model with a vision model. Empty if there is none.
   std::string_view multimodal_type;
   std::string_view multimodal_architecture;
@@ -35,5 +36,9 @@ struct TextModel {
 
 // `config` is the object in config.json. An unsupported family is an error that names it.
 Result<TextModel> FindTextModel(const Json& config);
+
+// Fails with the name of a key that is set, and that the import neither reads nor knows as
+// harmless.
+Status RefuseUnknownKeys(const TextModel& model);
 
 }  // namespace codedlm::model

@@ -35,8 +35,10 @@ Status ParseAttentionWindows(const Json& config, const auto& has_window,
 
 Status ParseSmolLm3Layers(const Json& config, SourceConfig& source) {
   std::vector<LayerDescription>& layers = source.layers;
-  CODEDLM_ASSIGN_OR_RETURN(const Json flags,
-                           GetLayerArray(config, "no_rope_layers", layers.size()));
+  // A model that was cut to fewer layers keeps the longer array.
+  const Json& flags = GetMember(config, "no_rope_layers");
+  if (!flags.is_null() && (!flags.is_array() || flags.size() < layers.size()))
+    return MakeUnsupportedError(config, "no_rope_layers", "an array of num_hidden_layers elements");
   CODEDLM_ASSIGN_OR_RETURN(const uint32_t interval,
                            GetPositiveInteger(config, "no_rope_layer_interval", 4));
   for (size_t index = 0; index < layers.size(); ++index) {
@@ -91,18 +93,19 @@ Result<Json> SelectGemma3Rope(const Json& config, bool is_sliding) {
       return MakeUnsupportedError(config, "rope_parameters", "an object for each layer type");
     }
   }
-  Json rope = GetMember(tables, is_sliding ? kSlidingAttention : kFullAttention);
-  if (rope.is_null()) rope["rope_type"] = "default";
+  Json rope = {
+      {"rope_parameters", GetMember(tables, is_sliding ? kSlidingAttention : kFullAttention)},
+      {"rope_theta", GetMember(config, is_sliding ? "rope_local_base_freq" : "rope_theta")},
+      {"partial_rotary_factor", GetMember(config, "partial_rotary_factor")}};
   if (const Json& scaling = GetMember(config, "rope_scaling"); !is_sliding && !scaling.is_null()) {
     if (!GetMember(scaling, "rope_type").is_string()) {
       return MakeUnsupportedError(config, "rope_scaling", "an object with rope_type");
     }
-    rope.update(scaling);
+    rope["rope_scaling"] = scaling;
   }
-  rope.emplace("rope_theta", is_sliding ? config.value("rope_local_base_freq", Json(10'000))
-                                        : config.value("rope_theta", Json(1'000'000)));
-  return Json{{"rope_parameters", rope},
-              {"partial_rotary_factor", GetMember(config, "partial_rotary_factor")}};
+  CODEDLM_ASSIGN_OR_RETURN(Json keys, CollectRopeKeys(rope));
+  keys.emplace("rope_theta", is_sliding ? 10'000 : 1'000'000);
+  return Json{{"rope_parameters", keys}};
 }
 
 Status ParseGemma3Layers(const Json& config, uint32_t max_position_count, SourceConfig& source) {
@@ -137,6 +140,9 @@ Status ParseSourceLayers(const TextModel& text_model, uint32_t max_position_coun
       ParseRopeSettings(config, source.model.head_size, max_position_count, stated_length));
   if (type == "smollm3") return ParseSmolLm3Layers(config, source);
   if (type == "ministral3") return ParseMinistral3Layers(config, source);
+  CODEDLM_ASSIGN_OR_RETURN(const Json rope, CollectRopeKeys(config));
+  if (IsSet(GetMember(rope, "llama_4_scaling_beta")))
+    return MakeUnsupportedError(rope, "llama_4_scaling_beta", "it only for model_type ministral3");
   return {};
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/utf8.h"
 #include "text/jinja/serialization.h"
+#include "text/jinja/template.h"
 
 namespace codedlm::text::jinja {
 namespace {
@@ -108,7 +109,9 @@ Value GetAttribute(Value value, const Value& attribute) {
 Value SelectElements(const List& arguments, bool has_attribute, bool expected_result) {
   return Value::MakeGenerator(arguments, [=](const Value& element, const List& operands) {
     const size_t name_index = has_attribute ? 2 : 1;
-    List test_arguments = {has_attribute ? GetAttribute(element, operands[1]) : element};
+    List test_arguments;
+    test_arguments.reserve(2);
+    test_arguments.push_back(has_attribute ? GetAttribute(element, operands[1]) : element);
     if (operands.size() > name_index + 1) test_arguments.push_back(operands.back());
     const bool result = operands.size() == name_index
                             ? test_arguments[0].IsTruthy()
@@ -127,8 +130,16 @@ Value ConvertElements(const Value& sequence, Convert convert) {
 Value ListItems(const Value& mapping) {
   if (mapping.GetType() != Type::kUndefined) mapping.GetMapping();  // Checks the type.
   return ConvertElements(mapping, [&](const Value& key) {
-    return Value::MakeList({key, GetItem(mapping, key)});
+    return Value::MakeList({key, GetItem(mapping, key)}).CopyWithSubtype(Value::Subtype::kTuple);
   });
+}
+
+std::optional<Value> ViewMapping(const Signature& call, const Value& object) {
+  if (object.GetType() != Type::kMapping) return std::nullopt;
+  if (call.IsCallOf("items")) return ListItems(object);
+  if (call.IsCallOf("keys")) return Value::MakeList(object.ListElements());
+  if (!call.IsCallOf("values")) return std::nullopt;
+  return ConvertElements(object, [&](const Value& key) { return GetItem(object, key); });
 }
 
 Value ConvertToJson(const Value& operand, const Mapping& keywords) {
@@ -141,6 +152,12 @@ Value ConvertToJson(const Value& operand, const Mapping& keywords) {
     }
   }
   return Value::MakeString(SerializeAsJson(operand, indent));
+}
+
+std::optional<Value> ConvertToString(const Signature& call, const Value& operand) {
+  if (call.IsCallOf("string")) return Value::MakeString(operand.ConvertToText());
+  if (!call.IsCallOf("safe")) return std::nullopt;
+  return Value::MakeString(operand.ConvertToText()).CopyWithSubtype(Value::Subtype::kSafeText);
 }
 
 int64_t GetLength(const Value& value) {
@@ -171,6 +188,13 @@ Value MakeRange(const List& arguments) {
 
 // In UTC and the C locale, so that every coordinator and the reference write the same text.
 Value FormatTime(const MarkedText& format, std::time_t time) {
+  // Python replaces these itself, or reads the machine's time zone for them.
+  for (const char* directive : {"%f", "%s", "%z", "%Z", "%:z"}) {
+    if (format.GetText().find(directive) != std::string::npos)
+      throw TemplateError("unsupported directive {} of 'strftime_now'", directive);
+  }
+  if (time == kUnknownTime)
+    throw TemplateError("it writes the date, and the coordinator's clock is not set");
   std::tm fields{};
   std::array<char, kMaxTimeSize> buffer{};
   const size_t size =
@@ -190,7 +214,8 @@ Value CallFunction(std::string_view name, const List& arguments, const Mapping& 
   if (call.IsCallOf("raise_exception")) throw TemplateError("{:.300}", arguments[0].GetText());
   if (call.IsCallOf("strftime_now", 2))
     return FormatTime(arguments[0].GetString(), arguments[1].GetInteger());
-  if (call.IsCallOf("range", 1, 3) && keywords.empty()) return MakeRange(arguments);
+  if (call.IsCallOf("range", 1, 3) && keywords.empty())
+    return MakeRange(arguments).CopyWithSubtype(Value::Subtype::kView);
   if (!call.IsCallOf("namespace", 0)) throw TemplateError("unsupported call of '{}'", name);
   Value result = Value::MakeNamespace();
   for (const auto& [key, value] : keywords) result.SetNamespaceMember(key, value);
@@ -205,13 +230,8 @@ Value CallMethod(std::string_view name, const List& arguments) {
       return GetItem(object, arguments[1]);
     return arguments.size() > 2 ? arguments[2] : Value::MakeNone();
   }
-  if (object.GetType() == Type::kMapping) {
-    if (call.IsCallOf("items")) return ListItems(object);
-    if (call.IsCallOf("keys")) return Value::MakeList(object.ListElements());
-    if (call.IsCallOf("values")) {
-      return ConvertElements(object, [&](const Value& key) { return GetItem(object, key); });
-    }
-  }
+  if (const std::optional<Value> view = ViewMapping(call, object))
+    return view->CopyWithSubtype(Value::Subtype::kView);
   if (call.IsCallOf("strip", 1, 2)) return StripText(object.GetString(), true, true, arguments);
   if (call.IsCallOf("lstrip", 1, 2)) return StripText(object.GetString(), true, false, arguments);
   if (call.IsCallOf("rstrip", 1, 2)) return StripText(object.GetString(), false, true, arguments);
@@ -247,7 +267,7 @@ Value ApplyFilter(std::string_view name, const List& arguments, const Mapping& k
   if (call.IsCallOf("select", 1, 3) || call.IsCallOf("reject", 1, 3))
     return SelectElements(arguments, /*has_attribute=*/false, name == "select");
   if (call.IsCallOf("trim", 1, 2)) return StripText(operand.ConvertToText(), true, true, arguments);
-  if (call.IsCallOf("string")) return Value::MakeString(operand.ConvertToText());
+  if (std::optional<Value> text = ConvertToString(call, operand)) return *text;
   if (call.IsCallOf("length") || call.IsCallOf("count")) {
     return Value::MakeInteger(GetLength(operand));
   }

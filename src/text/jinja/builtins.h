@@ -11,8 +11,10 @@ namespace codedlm::text::jinja {
 
 // Does not handle "and" and "or", which evaluate lazily.
 Value ApplyOperator(std::string_view name, const Value& left, const Value& right);
-// Returns undefined if `container` lacks `key`.
+// Returns undefined if `container` has neither an item nor a method named `key`.
 Value GetItem(const Value& container, const Value& key);
+// As GetItem, but a method has precedence over an item.
+Value GetPythonAttribute(const Value& container, const Value& name);
 Value SliceSequence(const Value& sequence, const Value& start, const Value& stop,
                     const Value& step);
 

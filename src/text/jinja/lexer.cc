@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <charconv>
 
+#include "base/utf8.h"
 #include "text/jinja/value.h"
 
 namespace codedlm::text::jinja {
@@ -16,6 +17,11 @@ constexpr std::string_view kNameCharacters =
 
 bool ContainsByte(std::string_view bytes, char byte) {
   return bytes.find(byte) != std::string_view::npos;
+}
+
+// Returns the size of `text` without its final Unicode white space.
+size_t GetTrimmedSize(std::string_view text) {
+  return MarkedText::FromMarkup(std::string(text)).StripCharacters(false, true).GetText().size();
 }
 
 class Lexer {
@@ -59,9 +65,9 @@ class Lexer {
     std::string_view text = TakeBytes(size);
     const char modifier = rest_.size() > 2 ? rest_[2] : ' ';
     if (modifier == '-') {
-      text = text.substr(0, text.find_last_not_of(kWhitespace) + 1);
+      text = text.substr(0, GetTrimmedSize(text));
     } else if (!rest_.empty() && rest_[1] != '{' && modifier != '+') {
-      const size_t kept_size = text.find_last_not_of(" \t\v\f") + 1;
+      const size_t kept_size = std::max(GetTrimmedSize(text), text.rfind('\n') + 1);
       if (start + kept_size == 0 || source_[start + kept_size - 1] == '\n') {
         text = text.substr(0, kept_size);
       }
@@ -72,7 +78,9 @@ class Lexer {
   // Skips `closer` and the whitespace that it removes after itself.
   bool SkipCloser(const std::string& closer) {
     if (SkipPrefix("-" + closer)) {
-      TakeWhile(kWhitespace);
+      for (std::string_view next = rest_;
+           !next.empty() && GetTrimmedSize(TakeCharacter(next)) == 0;)
+        rest_ = next;
       return true;
     }
     if (closer == "}}") return SkipPrefix(closer);

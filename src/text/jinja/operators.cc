@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 
 #include "text/jinja/builtins.h"
 
@@ -47,6 +48,28 @@ Value ConcatenateText(MarkedText left, const MarkedText& right) {
   return Value::MakeString(std::move(left));
 }
 
+// Jinja2 escapes the HTML characters of a plain string that is added to a safe one.
+Value AddStrings(const Value& left, const Value& right) {
+  const Value sum = ConcatenateText(left.GetString(), right.GetString());
+  if (left.GetSubtype() == right.GetSubtype()) return sum.CopyWithSubtype(left.GetSubtype());
+  const Value& plain_operand = left.GetSubtype() == Value::Subtype::kPlain ? left : right;
+  if (plain_operand.GetText().find_first_of("<>&'\"") != std::string::npos)
+    throw TemplateError("unsupported HTML escaping by '+' after the filter 'safe'");
+  return sum.CopyWithSubtype(Value::Subtype::kSafeText);
+}
+
+// Returns nullopt unless `container` is a mapping and Python's dict has the method `name`. The
+// sandbox of `transformers` makes the methods that change a mapping undefined.
+std::optional<Value> FindMappingMethod(const Value& container, const std::string& name) {
+  constexpr std::array<std::string_view, 6> kReadingNames = {"copy",  "fromkeys", "get",
+                                                             "items", "keys",     "values"};
+  constexpr std::array<std::string_view, 5> kChangingNames = {"clear", "pop", "popitem",
+                                                              "setdefault", "update"};
+  if (container.GetType() != Type::kMapping) return std::nullopt;
+  if (std::ranges::count(kReadingNames, name) > 0) return Value::MakeFunction();
+  return std::ranges::count(kChangingNames, name) > 0 ? std::optional(Value()) : std::nullopt;
+}
+
 // Returns the indexes that Python's slice selects from a sequence of `size` elements.
 std::vector<size_t> ListSliceIndexes(int64_t size, const Value& start, const Value& stop,
                                      const Value& step) {
@@ -75,13 +98,11 @@ Value ApplyOperator(std::string_view name, const Value& left, const Value& right
   if (name == "!=") return Value::MakeBoolean(left != right);
   if (name == "in") return Value::MakeBoolean(ContainsElement(right, left));
   if (name == "~") return ConcatenateText(left.ConvertToText(), right.ConvertToText());
-  if (name == "+" && left.GetType() == Type::kString) {
-    return ConcatenateText(left.GetString(), right.GetString());
-  }
+  if (name == "+" && left.GetType() == Type::kString) return AddStrings(left, right);
   if (name == "+" && left.GetType() == Type::kList) {
     List elements = left.GetList();
     elements.insert(elements.end(), right.GetList().begin(), right.GetList().end());
-    return Value::MakeList(std::move(elements));
+    return Value::MakeList(std::move(elements)).CopyWithSubtype(left.GetSubtype());
   }
   return ApplyIntegerOperator(name, left.GetInteger(), right.GetInteger());
 }
@@ -91,7 +112,8 @@ Value GetItem(const Value& container, const Value& key) {
   if (type == Type::kUndefined) throw TemplateError("cannot index an undefined value");
   if ((type == Type::kMapping || type == Type::kNamespace) && key.GetType() == Type::kString) {
     const Value* member = container.GetMapping().FindMember(key.GetText());
-    return member == nullptr ? Value() : *member;
+    return member == nullptr ? FindMappingMethod(container, key.GetText()).value_or(Value())
+                             : *member;
   }
   if ((type != Type::kList && type != Type::kString) || key.GetType() != Type::kInteger) return {};
   const int64_t index = key.GetInteger();
@@ -99,6 +121,11 @@ Value GetItem(const Value& container, const Value& key) {
   const Value slice = SliceSequence(container, key, stop, Value::MakeNone());
   if (!slice.IsTruthy()) return {};
   return type == Type::kList ? slice.GetList().front() : slice;
+}
+
+Value GetPythonAttribute(const Value& container, const Value& name) {
+  const std::optional<Value> method = FindMappingMethod(container, name.GetText());
+  return method ? *method : GetItem(container, name);
 }
 
 Value SliceSequence(const Value& sequence, const Value& start, const Value& stop,
@@ -116,7 +143,7 @@ Value SliceSequence(const Value& sequence, const Value& start, const Value& stop
   for (const size_t index : ListSliceIndexes(std::ssize(sequence.GetList()), start, stop, step)) {
     elements.push_back(sequence.GetList()[index]);
   }
-  return Value::MakeList(std::move(elements));
+  return Value::MakeList(std::move(elements)).CopyWithSubtype(sequence.GetSubtype());
 }
 
 }  // namespace codedlm::text::jinja

@@ -127,8 +127,9 @@ class Parser {
       if (loop_depth_ == 0) throw TemplateError("'{}' is outside a loop", keyword);
       return {Kind::kJump, keyword};
     }
-    // "generation" marks the assistant's text for training, and has no effect on the output.
-    SyntaxNode node = keyword == "if" ? ParseIf() : keyword == "for" ? ParseFor() : ParseBody();
+    // This marks the assistant's text for training, and only gives that text its own scope.
+    if (keyword == "generation") return MakeNode(Kind::kOutput, "", ParseCapture("endgeneration"));
+    SyntaxNode node = keyword == "if" ? ParseIf() : ParseFor();
     ExpectWord("end" + keyword);
     return node;
   }
@@ -247,7 +248,7 @@ class Parser {
         ParseArguments(operand);
       } else {
         operand =
-            MakeNode(Kind::kItem, "", std::move(operand), MakeLiteral(Value::MakeMarkup(name)));
+            MakeNode(Kind::kItem, ".", std::move(operand), MakeLiteral(Value::MakeMarkup(name)));
       }
     }
     return operand;
@@ -301,6 +302,7 @@ class Parser {
       parse_element();
       if (SkipWord(")")) return std::move(node.children.front());
       ExpectWord(",");
+      node.name = "(";
       ParseElements(")", parse_element);
     } else if (SkipWord("{")) {
       node.kind = Kind::kMapping;

@@ -13,9 +13,9 @@ struct SyntaxNode {
   enum class Kind {
     kLiteral,      // None; the node has `value`.
     kVariable,     // None.
-    kList,         // The elements.
+    kList,         // The elements; `name` is "(" for a tuple.
     kMapping,      // Keys and values in turn.
-    kItem,         // The container and the key; also attribute access.
+    kItem,         // The container and the key; `name` is "." for an attribute.
     kSlice,        // The sequence, start, stop and step.
     kOperator,     // Two operands of `name`.
     kNot,          // The operand.

@@ -1,6 +1,11 @@
 #include "text/jinja/serialization.h"
 
 #include <fmt/format.h>
+#include <utf8proc.h>
+
+#include "base/bytes.h"
+#include "base/unicode_version.h"
+#include "base/utf8.h"
 
 namespace codedlm::text::jinja {
 namespace {
@@ -9,6 +14,18 @@ using Type = Value::Type;
 
 constexpr int64_t kMaxIndent = 16;
 constexpr size_t kMaxOutputSize = 16 << 20;
+
+// As Python's repr with the categories of Unicode 15, for a character outside ASCII.
+std::string EscapeUnprintableCharacter(std::string_view character) {
+  int32_t code_point = 0;
+  utf8proc_iterate(ViewBytes(character).data(), std::ssize(character), &code_point);
+  const char category = utf8proc_category_string(code_point)[0];
+  if (IsAssignedCharacter(code_point, UnicodeVersion::k15) && category != 'C' && category != 'Z')
+    return std::string(character);
+  if (code_point <= 0xff) return fmt::format("\\x{:02x}", code_point);
+  return code_point <= 0xffff ? fmt::format("\\u{:04x}", code_point)
+                              : fmt::format("\\U{:08x}", code_point);
+}
 
 class Serializer {
  public:
@@ -38,8 +55,7 @@ class Serializer {
       case Type::kString:
         return WriteString(value.GetText());
       case Type::kList:
-        return WriteContainer("[]", value.GetList(), depth,
-                              [&](const Value& element) { WriteValue(element, depth + 1); });
+        return WriteList(value, depth);
       case Type::kMapping:
         return WriteContainer("{}", value.GetMapping(), depth, [&](const Mapping::Member& member) {
           WriteString(member.first);
@@ -49,6 +65,17 @@ class Serializer {
       default:
         throw TemplateError("cannot serialize a value of type {}", value.GetTypeName());
     }
+  }
+
+  void WriteList(const Value& list, size_t depth) {
+    if (list.GetSubtype() == Value::Subtype::kView)
+      throw TemplateError(
+          "cannot serialize a range or a view of a mapping; apply the filter 'list'");
+    const bool is_tuple = !is_json_ && list.GetSubtype() == Value::Subtype::kTuple;
+    WriteContainer(is_tuple ? "()" : "[]", list.GetList(), depth, [&](const Value& element) {
+      WriteValue(element, depth + 1);
+      if (is_tuple && list.GetList().size() == 1) text_ += ',';
+    });
   }
 
   template <typename Container, typename WriteElement>
@@ -74,8 +101,14 @@ class Serializer {
     const char quote = is_json_ || (has_byte('\'') && !has_byte('"')) ? '"' : '\'';
     const std::string_view named_bytes = is_json_ ? "\n\r\t\b\f" : "\n\r\t";
     text_ += quote;
-    for (const char byte : text) {
+    for (std::string_view rest = text; !rest.empty();) {
+      const char byte = rest[0];
       const auto code = static_cast<uint8_t>(byte);
+      if (code >= 0x80 && !is_json_) {
+        text_ += EscapeUnprintableCharacter(TakeCharacter(rest));
+        continue;
+      }
+      rest.remove_prefix(1);
       if (byte == quote || byte == '\\') {
         text_ += {'\\', byte};
       } else if (const size_t index = named_bytes.find(byte); index != std::string_view::npos) {

@@ -11,7 +11,7 @@ namespace codedlm::text::jinja {
 // As Python's json.dumps with ensure_ascii=False, which is the tojson filter of `transformers`.
 MarkedText SerializeAsJson(const Value& value, std::optional<int64_t> indent = std::nullopt);
 
-// As Python's repr, except that all characters above U+007F count as printable.
+// As Python's repr.
 MarkedText SerializeAsPython(const Value& value);
 
 }  // namespace codedlm::text::jinja

@@ -1,5 +1,7 @@
 #include "text/jinja/template.h"
 
+#include <algorithm>
+#include <array>
 #include <utility>
 
 #include "text/jinja/builtins.h"
@@ -15,6 +17,10 @@ constexpr size_t kWorkBudget = 64 << 20;
 constexpr size_t kNodeCost = 16;
 // Of the nodes under evaluation, through all macro calls. It bounds the use of the stack.
 constexpr int kMaxEvaluationDepth = 400;
+
+// Those of Jinja2 and `transformers`, besides kTimeFunctionName.
+constexpr std::array<std::string_view, 7> kGlobalFunctionNames = {
+    "cycler", "dict", "joiner", "lipsum", "namespace", "raise_exception", "range"};
 
 Value MakeLoopState(const List& elements, size_t index) {
   const auto make_integer = [](size_t value) {
@@ -150,11 +156,12 @@ class Renderer {
   Value ApplyOperation(const SyntaxNode& node, const List& operands) {
     switch (node.kind) {
       case Kind::kList:
-        return Value::MakeList(operands);
+        return Value::MakeList(operands).CopyWithSubtype(
+            node.name.empty() ? Value::Subtype::kPlain : Value::Subtype::kTuple);
       case Kind::kMapping:
         return BuildMapping(operands);
       case Kind::kItem:
-        return GetItem(operands[0], operands[1]);
+        return (node.name.empty() ? GetItem : GetPythonAttribute)(operands[0], operands[1]);
       case Kind::kSlice:
         return SliceSequence(operands[0], operands[1], operands[2], operands[3]);
       case Kind::kOperator:
@@ -225,7 +232,10 @@ class Renderer {
       if (const Value* value = scopes_[index - 1].FindMember(name)) return *value;
     }
     const Value* value = scopes_.front().FindMember(name);
-    return value == nullptr ? Value() : *value;
+    if (value != nullptr) return *value;
+    const bool is_function =
+        macros_.contains(name) || std::ranges::count(kGlobalFunctionNames, name) > 0;
+    return is_function ? Value::MakeFunction() : Value();
   }
 
   void ChargeWork(size_t cost) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <ctime>
 #include <memory>
 #include <string_view>
 
@@ -12,6 +13,8 @@ struct SyntaxNode;
 
 // The variable of this name holds the Unix time that the function of this name formats.
 inline constexpr const char* kTimeFunctionName = "strftime_now";
+// A value of that variable for which the function fails.
+inline constexpr std::time_t kUnknownTime = -1;
 
 // The subset of Jinja that chat templates use (docs/reference/text.md). The output keeps the mark
 // of each byte, so that a user's content can be told from the template's markup. Immutable; copies

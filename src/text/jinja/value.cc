@@ -4,15 +4,16 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 
 #include "text/jinja/serialization.h"
 
 namespace codedlm::text::jinja {
 namespace {
 
-constexpr std::array<std::string_view, 10> kTypeNames = {
-    "undefined", "none",    "boolean",   "integer", "string",
-    "list",      "mapping", "namespace", "float",   "generator"};
+constexpr std::array<std::string_view, 11> kTypeNames = {
+    "undefined", "none",      "boolean", "integer",   "string",  "list",
+    "mapping",   "namespace", "float",   "generator", "function"};
 
 }  // namespace
 
@@ -102,6 +103,12 @@ Value Value::MakeMapping(Mapping members) {
 
 Value Value::MakeNamespace() { return Value(std::make_shared<Mapping>()); }
 
+Value Value::CopyWithSubtype(Subtype subtype) const {
+  Value copy = *this;
+  copy.subtype_ = subtype;
+  return copy;
+}
+
 void Value::CountElement(const Value& element) {
   if (element.GetType() == Type::kNamespace) throw TemplateError("cannot nest a namespace");
   if (element.depth_ == kMaxDepth) throw TemplateError("values nest deeper than {}", kMaxDepth);
@@ -125,7 +132,7 @@ bool Value::IsTruthy() const {
     case Type::kFloat:
       return GetAlternative<Type::kFloat>()->find_first_not_of("-0.") != std::string::npos;
     default:
-      return GetType() == Type::kNamespace || GetType() == Type::kGenerator;
+      return GetType() != Type::kUndefined && GetType() != Type::kNone;
   }
 }
 
@@ -140,7 +147,8 @@ bool Value::operator==(const Value& other) const {
   if (is_number(GetType()) && other.GetType() == Type::kFloat) return other.operator==(*this);
   if (GetType() != other.GetType()) return false;
   if (GetType() == Type::kString) return GetText() == other.GetText();
-  if (GetType() == Type::kList) return GetList() == other.GetList();
+  if (GetType() == Type::kList)
+    return std::tie(subtype_, GetList()) == std::tie(other.subtype_, other.GetList());
   if (GetType() == Type::kMapping) return GetMapping() == other.GetMapping();
   if (GetType() == Type::kFloat)
     return ConvertToText().GetText() == other.ConvertToText().GetText();

@@ -42,7 +42,15 @@ class Value {
     kMapping,
     kNamespace,
     kFloat,
-    kGenerator
+    kGenerator,
+    kFunction  // One that is named but not called. It can only be tested.
+  };
+  // Python's types that behave like a list or a string in most operations.
+  enum class Subtype {
+    kPlain,
+    kTuple,
+    kView,      // A range, or the items, keys or values of a mapping. It cannot be printed.
+    kSafeText,  // The result of the filter "safe".
   };
   // Gets an element and the `arguments` of MakeGenerator. Returns nullopt to skip the element.
   using ElementConverter = std::function<std::optional<Value>(const Value&, const List&)>;
@@ -64,8 +72,11 @@ class Value {
   static Value MakeGenerator(List arguments, ElementConverter convert);
   static Value MakeMapping(Mapping members);
   static Value MakeNamespace();
+  static Value MakeFunction() { return Value(Function()); }
 
   Type GetType() const { return static_cast<Type>(data_.index()); }
+  Subtype GetSubtype() const { return subtype_; }
+  Value CopyWithSubtype(Subtype subtype) const;
   std::string_view GetTypeName() const;
   bool IsTruthy() const;
   bool operator==(const Value& other) const;
@@ -91,13 +102,15 @@ class Value {
 
  private:
   struct Generator;
+  enum class Function {};
 
   static constexpr int kMaxDepth = 48;
   static constexpr size_t kScalarSize = 16;
-  using Data = std::variant<std::monostate, std::nullptr_t, bool, int64_t,
-                            std::shared_ptr<const MarkedText>, std::shared_ptr<const List>,
-                            std::shared_ptr<const Mapping>, std::shared_ptr<Mapping>,
-                            std::shared_ptr<const std::string>, std::shared_ptr<Generator>>;
+  using Data =
+      std::variant<std::monostate, std::nullptr_t, bool, int64_t, std::shared_ptr<const MarkedText>,
+                   std::shared_ptr<const List>, std::shared_ptr<const Mapping>,
+                   std::shared_ptr<Mapping>, std::shared_ptr<const std::string>,
+                   std::shared_ptr<Generator>, Function>;
 
   explicit Value(Data data) : data_(std::move(data)) {}
   void CountElement(const Value& element);
@@ -105,6 +118,7 @@ class Value {
   const auto& GetAlternative() const;
 
   Data data_;
+  Subtype subtype_ = Subtype::kPlain;
   int depth_ = 0;
   size_t size_ = kScalarSize;
 };

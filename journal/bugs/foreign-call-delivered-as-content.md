@@ -1,0 +1,19 @@
+# A call in another family's form was delivered as content
+
+The [earlier fix](untagged-call-delivered-as-content.md) listed it as a cost. `close_valve(field=1)`, `<invoke name="now">` and ReAct's `Action:` lines got status 200.
+
+## Cause
+
+The search for failed calls knew only JSON objects with `name`, and two forms for Llama.
+
+## Fix
+
+`FindForeignCall` matches an offered function's name before an object, as a statement, in an XML tag, or as the value beside arguments. Only the validator uses it. Extending `FindCallRemnant` would have changed the split of stored answers, which have only tokens.
+
+## Cost
+
+It remains a heuristic: prose cannot be told from a call in general. A stream delivers the text before its error, and an answer that shows such a call as an example gets a 422.
+
+## Test
+
+`AnswerTagsTest.CallInAnotherFamilysFormIsNeverContent`.

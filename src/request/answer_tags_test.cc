@@ -1,0 +1,121 @@
+#include "request/test_answers.h"
+
+// Tags of reasoning and of calls, for bundles with and without TextBundle::has_token_rules.
+
+namespace codedlm::request {
+namespace {
+
+constexpr const char* kValveTools =
+    R"("tools": [{"function": {"name": "now"}},
+    {"function": {"name": "close_valve", "parameters": {"properties": {"field": {}}}}}])";
+constexpr const char* kMinistralCall = "'[TOOL_CALLS]' + c.name + '[ARGS]' + c.arguments|tojson";
+const std::string kValveCall = R"([TOOL_CALLS]close_valve[ARGS]{"field": "north"})";
+
+text::TextCodec CreateMinistralCodec(int bundle_version, const std::string& reply_start = "") {
+  return text::CreateTestCodec(
+      {"<s>", "</s>", "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]", "[THINK]", "[/THINK]"}, {},
+      {{"version", bundle_version},
+       {"chat_template", MakeChatTemplate(kMinistralCall, reply_start)}});
+}
+
+// Returns "REASONING|CONTENT|CALLS", or "error: MESSAGE".
+std::string DescribeTaggedAnswer(const text::TextCodec& codec, std::string_view members,
+                                 const std::string& text) {
+  const auto [last_token, delivered] = RunScriptedModel(codec, *ParseChat(codec, members), text);
+  if (last_token.finish_reason == sampling::FinishReason::kError)
+    return "error: " + last_token.error;
+  std::string result = delivered.reasoning + "|" + delivered.content + "|";
+  for (const text::ToolCall& call : delivered.tool_calls) result += call.name + call.arguments;
+  return result;
+}
+
+auto IsMalformedCallError() {
+  return ::testing::AllOf(::testing::StartsWith("error: "), ::testing::HasSubstr("malformed"));
+}
+
+TEST(AnswerTagsTest, MinistralCallsAreCalls) {
+  const text::TextCodec codec = CreateMinistralCodec(4);
+  EXPECT_EQ(DescribeTaggedAnswer(codec, kValveTools,
+                                 "Wait." + kValveCall + "[TOOL_CALLS]now[CALL_ID]a1[ARGS]{}"),
+            R"(|Wait.|close_valve{"field": "north"}now{})");
+  for (const std::string text :
+       {"[TOOL_CALLS]open_valve[ARGS]{}", "[TOOL_CALLS]now", "[TOOL_CALLS]now[ARGS][]",
+        R"([TOOL_CALLS]now[ARGS]{"a": )", "now[ARGS]{}", "[TOOL_CALLS]now[CALL_ID]a",
+        R"(<tool_call>{"name": "now", "arguments": {}}</tool_call>)"}) {
+    EXPECT_THAT(DescribeTaggedAnswer(codec, kValveTools, text), IsMalformedCallError()) << text;
+    EXPECT_THAT(DescribeTaggedAnswer(codec, kValveTools, text + kValveCall), IsMalformedCallError())
+        << text;
+  }
+}
+
+TEST(AnswerTagsTest, RequiredMinistralCallStartsInThePrompt) {
+  const text::TextCodec codec = CreateMinistralCodec(4);
+  const std::string members = fmt::format(
+      R"({}, "tool_choice": {{"type": "function", "function": {{"name": "now"}}}})", kValveTools);
+  EXPECT_THAT(RenderChat(codec, members), ::testing::EndsWith("[assistant][TOOL_CALLS]now"));
+  EXPECT_EQ(DescribeTaggedAnswer(codec, members, "[ARGS]{}"), "||now{}");
+}
+
+TEST(AnswerTagsTest, CallWithHiddenTagsIsNeverContent) {
+  const text::TextCodec codec = CreateMinistralCodec(1);
+  for (const std::string& text : {kValveCall, std::string("[TOOL_CALLS]other[ARGS]7")})
+    EXPECT_THAT(DescribeTaggedAnswer(codec, kValveTools, text), IsMalformedCallError()) << text;
+}
+
+TEST(AnswerTagsTest, CallInAnotherFamilysFormIsNeverContent) {
+  for (const char* call : {kTaggedCall, kMistralCall, kLlamaCall}) {
+    const text::TextCodec codec = CreateChatCodec(call);
+    for (const char* text :
+         {R"(close_valve{"field": "north"})", "close_valve\n```json\n{\"field\": 1}\n```",
+          R"({"close_valve": {"field": "north"}})", "```tool_code\nclose_valve(field=1)\n```",
+          "print(default_api.close_valve(field=1))", "[close_valve(field=1), now()]",
+          R"(<function=now>{}</function>)", R"(<invoke name="now"></invoke>)",
+          R"({"tool": "close_valve", "tool_input": {"field": 1}})",
+          "Action: close_valve\nAction Input: {\"field\": 1}",
+          "name: close_valve\narguments:\n  field: north"}) {
+      EXPECT_THAT(DescribeTaggedAnswer(codec, kValveTools, text), IsMalformedCallError()) << text;
+    }
+    for (const std::string text :
+         {"I can use close_valve() or `now`.", R"(The result of now: {"hour": 3})",
+          "I called close_valve(field=1) earlier.", "It may snow{}", "now (at 3) it rains"}) {
+      EXPECT_EQ(DescribeTaggedAnswer(codec, kValveTools, text), "|" + text + "|");
+    }
+  }
+}
+
+TEST(AnswerTagsTest, ThinkBlockIsReasoningAndItsCallIsADraft) {
+  for (const char* reply_start : {"{# [THINK][/THINK] #}", ""}) {
+    const text::TextCodec codec = CreateMinistralCodec(4, reply_start);
+    EXPECT_EQ(DescribeTaggedAnswer(codec, R"("stop": "k")", "[THINK]500 kg?[/THINK]Use 5 kg."),
+              "500 kg?|Use 5 |");
+    EXPECT_EQ(DescribeTaggedAnswer(codec, kValveTools, "[THINK]" + kValveCall + "[/THINK]No."),
+              kValveCall + "|No.|");
+  }
+}
+
+TEST(AnswerTagsTest, OnlyItsTokenEndsReasoningThatATokenOpened) {
+  const auto split_answer = [](int bundle_version, bool is_special, text::ReasoningStart start) {
+    const std::vector<std::string> tags = {"<think>", "</think>"};
+    std::vector<std::string> special_names = {"<s>", "</s>"};
+    if (is_special) special_names.insert(special_names.end(), tags.begin(), tags.end());
+    const text::TextCodec codec =
+        text::CreateTestCodec(special_names, is_special ? std::vector<std::string>() : tags,
+                              {{"version", bundle_version}});
+    text::AnswerDecoder decoder(codec, {.reasoning_start = start});
+    if (start == text::ReasoningStart::kInAnswer) decoder.DecodeToken(130, /*is_last=*/false);
+    for (const char byte : std::string_view("a</think>b</"))
+      decoder.DecodeToken(byte, /*is_last=*/false);
+    decoder.DecodeToken(131, /*is_last=*/false);
+    decoder.DecodeToken('c', /*is_last=*/true);
+    return fmt::format("{}|{}", decoder.GetReasoning(), decoder.GetContent());
+  };
+  for (const auto start : {text::ReasoningStart::kInAnswer, text::ReasoningStart::kInPrompt}) {
+    EXPECT_EQ(split_answer(4, false, start), "a</think>b</|c");
+    EXPECT_EQ(split_answer(4, true, start), "a</think>b</|c");
+    // The stored answers of an earlier import keep their split.
+    EXPECT_EQ(split_answer(3, false, start), "a|b</</think>c");
+  }
+}
+
+}  // namespace
+}  // namespace codedlm::request
