@@ -23,6 +23,14 @@ Status MakeDocumentError(std::string message) {
   return {StatusCode::kInvalidArgument, std::move(message)};
 }
 
+// Whether `text` has what Windows-1252 makes of the UTF-8 of a sign or an accented letter.
+bool HasMisreadUtf8(std::string_view text) {
+  for (const std::string_view start : {"â€", "âˆ", "â‰", "Â\xc2", "Ã\xc2", "Î\xc2"}) {
+    if (text.find(start) != std::string_view::npos) return true;
+  }
+  return false;
+}
+
 Result<std::string> DecodeTextFile(std::string_view bytes, const std::string& encoding) {
   if (bytes.starts_with("\xff\xfe") || bytes.starts_with("\xfe\xff"))
     return cooperative::ConvertToUtf8(std::string(bytes), "UTF-16");
@@ -30,8 +38,14 @@ Result<std::string> DecodeTextFile(std::string_view bytes, const std::string& en
     return MakeDocumentError("it is no PDF, DOCX or text file; save it as a PDF");
   }
   if (IsValidUtf8(bytes)) return std::string(SkipByteOrderMark(bytes));
-  if (!encoding.empty()) return cooperative::ConvertToUtf8(std::string(bytes), encoding);
-  return MakeDocumentError("it is not UTF-8; name its encoding, as in --encoding windows-1252");
+  if (encoding.empty())
+    return MakeDocumentError("it is not UTF-8; name its encoding, as in --encoding windows-1252");
+  CODEDLM_ASSIGN_OR_RETURN(std::string text,
+                           cooperative::ConvertToUtf8(std::string(bytes), encoding));
+  if (HasMisreadUtf8(text))
+    return MakeDocumentError(
+        "it mixes UTF-8 with another encoding; correct it, and save it as UTF-8");
+  return text;
 }
 
 // Binary data has control characters or U+FFFD.
@@ -53,9 +67,8 @@ Result<DocumentText> SplitDocument(const std::string& text) {
   DocumentText document;
   boost::algorithm::split(document.pages, text, [](char byte) { return byte == '\f'; });
   if (document.pages.back().empty()) document.pages.pop_back();
-  for (std::string& page : document.pages) page = IsReadable(page) ? NormalizeText(page) : "";
-  if (std::ranges::all_of(document.pages, &std::string::empty))
-    return MakeDocumentError("it has no text");
+  if (std::ranges::none_of(document.pages, IsReadable)) return MakeDocumentError("it has no text");
+  for (std::string& page : document.pages) page = NormalizeText(page);
   return document;
 }
 

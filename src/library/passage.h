@@ -18,12 +18,11 @@ struct Passage {
   std::string text;   // Has no empty line.
 };
 
-// Returns the passages of a page with the valid UTF-8 `page_text`. Their words are those of the
-// page, in order, and each has at most kMaxPassageBytes.
+// Returns the passages of a page with the valid UTF-8 `page_text`. They have its lines in order,
+// by the rules of PackPassages. Bars, tabs or runs of spaces separate the cells of a table.
 std::vector<std::string> SplitPage(std::string_view page_text);
 
-// Splits the valid UTF-8 `text` of a CSV file at the ends of lines, into texts for SplitPage that
-// fit one passage if their lines allow. Each starts with the lines up to the table's header.
+// As SplitPage, for the records of a CSV file. SplitPage gives one passage for each result.
 std::vector<std::string> SplitTable(std::string_view text);
 
 // Returns the document's name, the page and the text, followed by an empty line.

@@ -66,6 +66,7 @@ def test_each_format_gives_its_text(page, replica, tmp_path):
         ("plain.csv", CSV_TEXT.encode(), CSV_TEXT),
         ("excel.csv", spreadsheet_text.replace("\n", "\r\n").encode("utf-8-sig"), CSV_TEXT),
         ("ansi.csv", CSV_TEXT.encode("cp1252"), CSV_TEXT),
+        ("leaders.txt", "maíz…………2,5".encode("cp1252"), "maíz…………2,5"),
         ("unicode.txt", CSV_TEXT.encode("utf-16"), CSV_TEXT),
         ("mac.txt", unicodedata.normalize("NFD", CSV_TEXT).replace("\n", "\r").encode(), CSV_TEXT),
     ]
@@ -93,6 +94,7 @@ def test_unusable_file_gets_its_cause_and_blocks_the_question(page, replica, tmp
         ("sheet.xlsx", make_zip({"xl/workbook.xml": "<a/>"}), "cannot be read"),
         ("photo.txt", b"\x89PNG\r\n\x1a\n\0\0", "cannot be read"),
         ("russian.txt", "пшеница".encode("cp1251"), "encoding is unknown"),
+        ("mixed.txt", "≥ 5 kg".encode() + b" ma\xedz", "encoding is unknown"),
         ("empty.txt", b" \n", "has no text"),
         ("long.txt", b"a" * 7000, "has room for 6144"),
         ("longer.docx", make_docx(f"<w:p>{RUN('a' * 60_000_000)}</w:p>"), "too much text"),

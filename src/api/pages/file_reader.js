@@ -12,6 +12,8 @@ const MAX_FILE_MEGABYTES = 50;
 const COMPOUND_FILE_SIGNATURE = "\xd0\xcf\x11\xe0";
 const CONTROL_CHARACTER = /[\0-\x08\x0e-\x19\x1b-\x1f]/g;
 const COLOR_CODE = /\x1b\[[\d;]*m/g;
+// The page's languages have no such runs in Windows-1252, whereas another script or damaged UTF-8 has.
+const OTHER_ENCODING = /[^\0-\x7f\xa0…–—•·¯×“”‘’«»]{4}|[ÂÃÎ][\xa1-\xbf]|Â\xa0|â[€ˆ‰]/;
 const MAX_CONTROL_CHARACTER_FRACTION = 0.02;
 
 // Excel and Notepad write UTF-8, UTF-16 with a byte order mark, or the system's code page.
@@ -22,8 +24,7 @@ function decodeText(bytes, start) {
   } catch {
     const text = new TextDecoder("windows-1252").decode(bytes);
     if (text.match(CONTROL_CHARACTER)) throw FILE_ERRORS.unsupported();
-    // The page's languages have no such runs, whereas another script or damaged UTF-8 has.
-    if (/[^\0-\x7f\xa0]{4}|[ÂÃ][\xa1-\xbf]/.test(text)) throw new FileError(translate`The file's encoding is unknown. Save it as UTF-8.`);
+    if (OTHER_ENCODING.test(text)) throw new FileError(translate`The file's encoding is unknown. Save it as UTF-8.`);
     return text;
   }
 }

@@ -1,0 +1,192 @@
+#include "library/passage_packer.h"
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+#include <utility>
+
+#include "base/utf8.h"
+#include "library/passage.h"
+
+namespace codedlm::library {
+namespace {
+
+// Those of document_text.js and the readers that can be longer than a passage.
+constexpr std::array<std::string_view, 2> kEnclosingMarks = {"[struck out: ", "[comment: "};
+constexpr size_t kMaxShortMarkBytes = 80;
+constexpr size_t kMaxLabelBytes = 150;
+// A longer context would leave room for too few rows.
+constexpr size_t kMaxContextBytes = 650;
+
+bool IsDigitByte(char byte) { return byte >= '0' && byte <= '9'; }
+
+// Returns the start of the enclosing mark that is open at the end of `text`, or an empty text.
+std::string_view FindOpenMark(std::string_view text) {
+  std::string_view open_mark;
+  int depth = 0;
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (depth > 0) {
+      depth += static_cast<int>(text[index] == '[') - static_cast<int>(text[index] == ']');
+      continue;
+    }
+    for (const std::string_view mark : kEnclosingMarks) {
+      if (text.substr(index).starts_with(mark)) std::tie(open_mark, depth) = std::pair(mark, 1);
+    }
+  }
+  return depth > 0 ? open_mark : "";
+}
+
+// Whether ending a passage before the white space at `index` keeps each value with its unit, its
+// bound ("max. 2 L") and its short mark.
+bool IsSafeEnd(std::string_view text, size_t index) {
+  const size_t start = index - std::min(index, kMaxShortMarkBytes);
+  const size_t bracket = text.substr(start, index - start).find_last_of("[]");
+  const size_t next = std::min(text.find_first_not_of(" \t\n", index), text.size() - 1);
+  const bool is_in_mark = bracket != std::string_view::npos && text[start + bracket] == '[';
+  return !is_in_mark && !IsDigitByte(text[index - 1]) && !IsDigitByte(text[next]);
+}
+
+// Prefers the end of a sentence, then of a line, then of a word, in the second half of `max_bytes`.
+size_t FindPassageEnd(std::string_view text, size_t max_bytes) {
+  const std::string_view window = TruncateUtf8(text, max_bytes);
+  for (const bool requires_safe_end : {true, false}) {
+    for (const std::string_view separator : {".\n", ". ", "\n", " ", "\t"}) {
+      size_t index = window.rfind(separator);
+      for (; index != std::string_view::npos && index > window.size() / 2;
+           index = window.rfind(separator, index - 1)) {
+        const size_t end = index + separator.size() - 1;
+        if (!requires_safe_end || IsSafeEnd(text, end)) return end;
+      }
+    }
+  }
+  return window.size();
+}
+
+std::string JoinRows(const std::vector<const TableRow*>& rows) {
+  std::string text;
+  for (const TableRow* row : rows) text += row->text + "\n";
+  return text;
+}
+
+class PassagePacker {
+ public:
+  void AddRow(const TableRow& row) {
+    context_.AddRow(row);
+    if (row.cells.size() < 2) {
+      prose_ += (prose_.empty() ? "" : "\n") + row.text;
+      return;
+    }
+    AppendProse(std::exchange(prose_, ""), "");
+    if (has_row_context_ && row.text.size() <= GetFreeBytes()) {
+      AppendLine(row.text);
+    } else if (!AppendWithContext(row)) {
+      AppendLabeledCells(row);
+    }
+  }
+
+  std::vector<std::string> TakePassages() {
+    AppendProse(std::exchange(prose_, ""), "");
+    ClosePassage();
+    return std::move(passages_);
+  }
+
+ private:
+  size_t GetFreeBytes() const {
+    return kMaxPassageBytes - std::min(kMaxPassageBytes, text_.size() + (text_.empty() ? 0 : 1));
+  }
+
+  void AppendLine(std::string_view line) { text_.append(text_.empty() ? "" : "\n").append(line); }
+
+  void ClosePassage() {
+    text_.erase(text_.find_last_not_of(" \t\n") + 1);
+    if (!text_.empty()) passages_.push_back(std::exchange(text_, ""));
+    has_row_context_ = false;
+  }
+
+  // Starts a passage with `row`. Returns false if the table's header does not fit beside it.
+  bool AppendWithContext(const TableRow& row) {
+    for (const bool includes_titles : {true, false}) {
+      const std::string context = JoinRows(context_.ListRows(row, includes_titles));
+      if (context.size() > kMaxContextBytes || context.size() + row.text.size() > kMaxPassageBytes)
+        continue;
+      // A caption need not be repeated directly after itself.
+      const bool follows_context = ("\n" + text_ + "\n").ends_with("\n" + context);
+      if (follows_context && row.text.size() <= GetFreeBytes()) {
+        AppendLine(row.text);
+      } else {
+        ClosePassage();
+        text_ = context + row.text;
+      }
+      has_row_context_ = true;
+      return true;
+    }
+    return false;
+  }
+
+  // Each passage of the row starts with its first cell.
+  void AppendLabeledCells(const TableRow& row) {
+    const auto format_label = [&](size_t index) {
+      const std::string heading = context_.FormatHeading(row, index);
+      return heading.empty() ? "" : std::string(TruncateUtf8(heading, kMaxLabelBytes)) + ": ";
+    };
+    if (context_.ListRows(row, /*includes_titles=*/false).empty()) {
+      AppendProse(row.text, "");
+      has_row_context_ = false;
+      return;
+    }
+    std::string name = format_label(0) + std::string(TruncateUtf8(row.cells[0], kMaxLabelBytes));
+    if (!name.empty()) name += "\n";
+    ClosePassage();
+    for (size_t index = 0; index < row.cells.size(); ++index) {
+      if (row.cells[index].empty()) continue;
+      const std::string line = format_label(index) + row.cells[index];
+      if (line.size() > GetFreeBytes()) ClosePassage();
+      AppendProse((text_.empty() && index > 0 ? name : "") + line, name + format_label(index));
+    }
+    ClosePassage();
+  }
+
+  // Each further passage starts with `prefix`.
+  void AppendProse(std::string_view text, const std::string& prefix) {
+    std::string start;  // Precedes the rest of `text` in its passage.
+    while (!text.empty()) {
+      if (start.size() + text.size() <= GetFreeBytes()) {
+        AppendLine(start.append(text));
+        return;
+      }
+      if (GetFreeBytes() < kMaxPassageBytes / 2) ClosePassage();
+      if (start.size() + text.size() <= GetFreeBytes()) continue;
+      const size_t end = FindPassageEnd(text, GetFreeBytes() - start.size() - 1);
+      const std::string part = start.append(text.substr(0, end));
+      const std::string_view open_mark = FindOpenMark(part);
+      AppendLine(open_mark.empty() ? part : part + "]");
+      ClosePassage();
+      text.remove_prefix(std::min(text.size(), text.find_first_not_of(" \t\n", end)));
+      start = prefix + std::string(open_mark);
+    }
+  }
+
+  TableContext context_;
+  std::vector<std::string> passages_;
+  std::string text_;              // Of the open passage.
+  std::string prose_;             // The lines since the last row of several cells.
+  bool has_row_context_ = false;  // Whether `text_` has the header of the current table.
+};
+
+}  // namespace
+
+std::vector<std::string> PackPassages(std::span<const TableRow> rows) {
+  // The packer would only repeat what such a page already has.
+  size_t text_bytes = 0;
+  for (const TableRow& row : rows) text_bytes += row.text.size() + 1;
+  if (!rows.empty() && text_bytes <= kMaxPassageBytes + 1) {
+    std::string text;
+    for (const TableRow& row : rows) text += (text.empty() ? "" : "\n") + row.text;
+    return {text};
+  }
+  PassagePacker packer;
+  for (const TableRow& row : rows) packer.AddRow(row);
+  return packer.TakePassages();
+}
+
+}  // namespace codedlm::library

@@ -1,0 +1,157 @@
+#include "library/passage.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <array>
+#include <boost/algorithm/string.hpp>
+#include <fstream>
+#include <random>
+
+#include "base/temporary_directory.h"
+#include "base/utf8.h"
+#include "library/document_reader.h"
+
+namespace codedlm::library {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+constexpr std::string_view kDoseHeader = "Product,Dose (g/ha),Days\n";
+
+// The last row is "Lastcide,250,21".
+std::string MakeDoseRows() {
+  std::string rows;
+  for (int index = 0; index < 99; ++index) rows += fmt::format("No. {0},{0},7\n", index);
+  return rows + "Lastcide,250,21\n";
+}
+
+std::string RepeatText(std::string_view text, size_t count) {
+  return boost::join(std::vector(count, std::string(text)), "");
+}
+
+std::string FindPassage(const std::vector<std::string>& passages, std::string_view word) {
+  std::string result;
+  for (const std::string& passage : passages) {
+    EXPECT_LE(passage.size(), kMaxPassageBytes);
+    if (passage.find(word) != std::string::npos) result = passage;
+  }
+  return result;
+}
+
+TEST(SplitTableTest, EachPassageHasTheHeaderOfItsOwnTable) {
+  const std::string header(kDoseHeader);
+  for (const std::string& start : {
+           "Fertiliser,Dose (kg/ha),Bags\nUrea,100,2\n,,\n" + header,
+           "\"Fungicides, 2026\",,\n" + header,
+           "Fungicides, season 2026\n" + header,
+           "Laboratory,North\nDate,2026-01-08\nSample,12\nLot,3\n" + header,
+           header + "Copper,n/a,n/a\nSulfur,3,7\nOil,n/a,n/a\n\nSoap,1,2\n",
+           std::string("Product,\"Dose\n(g/ha)\",\"Interval\n(days)\"\n"),
+           std::string("Product,Dose,Interval\n,(g/ha),(days)\n"),
+           std::string("Yield (g/ha),,\nCrop,2025,2026\n"),
+           "Product,Dose (g/ha),Days" + RepeatText(",Remark of the laboratory", 16) + "\n",
+           "Product,Dose (g/ha),Days" + RepeatText(",Remark of the laboratory", 50) + "\n",
+       }) {
+    for (const std::string delimiter : {",", ";", "\t"}) {
+      std::string text = boost::replace_all_copy(start + MakeDoseRows(), ",", delimiter);
+      boost::replace_all(text, "Fungicides" + delimiter, "Fungicides,");
+      EXPECT_THAT(FindPassage(SplitTable(text), "Lastcide"),
+                  AllOf(HasSubstr("(g/ha)"), HasSubstr("250"), Not(HasSubstr("kg/ha"))))
+          << text.substr(0, 100);
+    }
+  }
+}
+
+TEST(SplitTableTest, SecondHeaderWithoutAnEmptyRowFollowsTheFirst) {
+  const std::string text =
+      fmt::format("Salt,kg/ha,Bags\nUrea,9,2\n{}{}", kDoseHeader, MakeDoseRows());
+  EXPECT_THAT(FindPassage(SplitTable(text), "Lastcide"),
+              HasSubstr(fmt::format("{}No. ", kDoseHeader)));
+}
+
+TEST(SplitTableTest, LongRowBecomesLabeledCells) {
+  const std::string note = RepeatText("Spray in dry weather. ", 60) + "Never during flowering.";
+  const auto passages = SplitTable(fmt::format("Product,Note,Dose (g/ha)\nCopper,{},250\n", note));
+  EXPECT_THAT(FindPassage(passages, "flowering"),
+              AllOf(HasSubstr("Product: Copper\nNote: "), HasSubstr("\nDose (g/ha): 250")));
+}
+
+TEST(SplitPageTest, LongTableKeepsItsCaptionHeaderAndWholeRows) {
+  for (const std::string separator : {" | ", "\t", "    "}) {
+    const auto convert = [&](const std::string& csv) {
+      return boost::replace_all_copy(csv, ",", separator);
+    };
+    const std::string header = convert("Table 2\n" + std::string(kDoseHeader));
+    const std::string page =
+        convert("Salt,Dose (kg/ha),Bags\nUrea,100,2\n") + header + convert(MakeDoseRows());
+    const std::vector<std::string> passages = SplitPage(page);
+    ASSERT_GT(passages.size(), 1);
+    std::string joined = passages[0] + "\n";
+    for (const std::string& passage : std::span(passages).subspan(1)) {
+      ASSERT_THAT(passage, ::testing::StartsWith(header + "No. "));
+      joined += passage.substr(header.size()) + "\n";
+    }
+    EXPECT_EQ(joined, page);
+  }
+}
+
+TEST(SplitPageTest, KeepsTheSpacesThatAlignColumns) {
+  const std::string table = "        N     P\nMaize   120\nBeans         60";
+  EXPECT_THAT(SplitPage(table + "  \r\n"), ElementsAre(table));
+}
+
+TEST(SplitPageTest, StruckOutTextIsMarkedInEachPassage) {
+  for (size_t count = 0; count < 90; ++count) {
+    const std::string struck = RepeatText("Use old [footnote 1] at max. 3 L. ", 60);
+    const std::string page =
+        RepeatText("Hoe well. ", count) + "[struck out: " + struck + "] Mulch.";
+    for (const std::string& passage : SplitPage(page)) {
+      ASSERT_LE(passage.size(), kMaxPassageBytes);
+      ASSERT_EQ(std::ranges::count(passage, '['), std::ranges::count(passage, ']')) << passage;
+      ASSERT_FALSE(passage.ends_with("max.]") || passage.ends_with("3]")) << passage;
+      if (const size_t index = passage.find("3 L"); index != std::string::npos) {
+        ASSERT_LT(passage.find("[struck out: "), index) << passage;
+      }
+    }
+  }
+}
+
+TEST(SplitPageTest, RandomTablesKeepEveryWordInBoundedPassages) {
+  const std::array<std::string, 12> pieces = {"é",  "7",  " | ", "\n", ",",  "\"",
+                                              "\t", "  ", ". ",  "]",  "\r", "[struck out: "};
+  std::mt19937 random(1);
+  for (size_t round = 0; round < 600; ++round) {
+    std::string page;
+    std::vector<std::string> words;
+    for (size_t count = random() % 1500; count > 0; --count) {
+      const bool is_word = random() % (2 + round % 5) == 0;
+      if (is_word) words.push_back(fmt::format("w{}w", count));
+      page += is_word ? " " + words.back() + " " : pieces[random() % (1 + round % pieces.size())];
+      if (random() % 500 == 0) page += std::string(900, ' ');
+    }
+    for (const auto split : {SplitPage, SplitTable}) {
+      const std::vector<std::string> passages = split(page);
+      for (const std::string& passage : passages) {
+        ASSERT_TRUE(!passage.empty() && passage.size() <= kMaxPassageBytes && IsValidUtf8(passage));
+        ASSERT_EQ(("\n" + passage + "\n").find("\n\n"), std::string::npos);
+      }
+      const std::string joined = boost::join(passages, "\n");
+      for (const std::string& word : words) ASSERT_THAT(joined, HasSubstr(word)) << round;
+    }
+  }
+}
+
+TEST(ReadDocumentTest, RefusesTextThatMixesTwoEncodings) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "limits.txt";
+  std::ofstream(path) << "≥ 5 kg of ma\xedz";
+  EXPECT_THAT(ReadDocument(path, "windows-1252").GetStatus().GetMessage(),
+              HasSubstr("mixes UTF-8"));
+}
+
+}  // namespace
+}  // namespace codedlm::library

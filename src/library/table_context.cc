@@ -1,0 +1,141 @@
+#include "library/table_context.h"
+
+#include <algorithm>
+#include <set>
+#include <span>
+
+namespace codedlm::library {
+namespace {
+
+constexpr size_t kMaxHeaderRowCount = 3;
+constexpr size_t kMaxInnerHeaderCount = 2;
+// More lines than this between two rows, or a longer one, end a table.
+constexpr size_t kMaxTitleCount = 2;
+constexpr size_t kMaxTitleBytes = 200;
+
+// A number, which may have a sign or a bound before it, and a unit after it.
+bool IsValueCell(std::string_view cell) {
+  if (cell.starts_with("[struck out: ")) cell.remove_prefix(cell.find(':'));
+  const size_t index = cell.find_first_of("0123456789");
+  return index != std::string_view::npos &&
+         std::ranges::none_of(cell.substr(0, index),
+                              [](uint8_t byte) { return std::isalpha(byte); });
+}
+
+bool IsYearCell(std::string_view cell) {
+  return cell.size() == 4 && (cell.starts_with("19") || cell.starts_with("20"));
+}
+
+bool HasValues(const TableRow& row) {
+  return std::ranges::any_of(std::span(row.cells).subspan(1), IsValueCell);
+}
+
+bool HasOnlyYears(const TableRow& row) {
+  return std::ranges::all_of(std::span(row.cells).subspan(1), [](const std::string& cell) {
+    return !IsValueCell(cell) || IsYearCell(cell);
+  });
+}
+
+// Whether `row` has a distinct text in each column in which `previous` has a value.
+bool HasHeadingsFor(const TableRow& row, const TableRow& previous) {
+  std::set<std::string> headings;
+  for (size_t index = 1; index < std::min(row.cells.size(), previous.cells.size()); ++index) {
+    if (!IsValueCell(previous.cells[index])) continue;
+    if (row.cells[index].empty() || !headings.insert(row.cells[index]).second) return false;
+  }
+  return !headings.empty() && HasOnlyYears(row);
+}
+
+// Such a line only separates a header from its rows.
+bool IsRuleLine(const TableRow& row) {
+  return row.text.find_first_not_of(" \t-=_+|:") == std::string::npos;
+}
+
+}  // namespace
+
+void TableContext::AddRow(const TableRow& row) {
+  has_empty_row_ |= row.follows_empty_row;
+  if (IsRuleLine(row)) return;
+  if (row.cells.size() < 2) {
+    AddSingleCell(row);
+    return;
+  }
+  const bool is_separated = has_empty_row_ || !recent_lines_.empty();
+  const bool is_wider = row.cells.size() > column_count_;
+  if (is_in_header_ && ExtendsHeader(row)) {
+    header_.insert(header_.end(), recent_lines_.begin(), recent_lines_.end());
+    header_.push_back(&row);
+  } else if (header_.empty() || (!HasValues(row) && is_wider) ||
+             (is_separated && !HasValues(row) && HasHeadingsFor(row, *previous_row_))) {
+    StartTable(row);
+  } else {
+    AddBodyRow(row);
+  }
+  column_count_ = std::max(column_count_, row.cells.size());
+  previous_row_ = &row;
+  recent_lines_.clear();
+  has_empty_row_ = false;
+}
+
+void TableContext::AddSingleCell(const TableRow& row) {
+  recent_lines_.push_back(&row);
+  if (recent_lines_.size() <= kMaxTitleCount && row.text.size() <= kMaxTitleBytes) return;
+  header_.clear();
+  is_in_header_ = false;
+  // Only the last line of prose can be a caption.
+  recent_lines_.assign(row.text.size() <= kMaxTitleBytes ? 1 : 0, &row);
+}
+
+void TableContext::StartTable(const TableRow& row) {
+  titles_ = recent_lines_;
+  header_ = {&row};
+  inner_headers_.clear();
+  column_count_ = 0;
+  is_in_header_ = true;
+}
+
+// A title of two cells is narrower than the header below it, and a row of units has no values.
+bool TableContext::ExtendsHeader(const TableRow& row) const {
+  if (header_.size() >= kMaxHeaderRowCount) return false;
+  if (row.cells.size() > column_count_ && HasOnlyYears(row)) return true;
+  return !HasValues(row) && !HasValues(*previous_row_) && !has_empty_row_;
+}
+
+// An uncertain header is repeated after the table's own, which is right in both cases.
+void TableContext::AddBodyRow(const TableRow& row) {
+  is_in_header_ = false;
+  const bool is_separated = has_empty_row_ || !recent_lines_.empty();
+  if (!recent_lines_.empty()) {
+    std::erase_if(inner_headers_, [](const TableRow* other) { return other->cells.size() < 2; });
+    inner_headers_.insert(inner_headers_.end(), recent_lines_.begin(), recent_lines_.end());
+  }
+  const bool has_header_corner = row.cells[0].empty() || row.cells[0] == header_[0]->cells[0];
+  const bool has_headings = !HasValues(row) && HasHeadingsFor(row, *previous_row_);
+  if (has_headings || (is_separated && (has_header_corner || HasOnlyYears(row))))
+    inner_headers_.push_back(&row);
+  while (inner_headers_.size() > kMaxInnerHeaderCount + recent_lines_.size())
+    inner_headers_.erase(inner_headers_.begin());
+}
+
+std::vector<const TableRow*> TableContext::ListRows(const TableRow& row,
+                                                    bool includes_titles) const {
+  std::vector<const TableRow*> rows;
+  if (header_.empty() || row.cells.size() < 2) return rows;
+  for (const auto* list : {&titles_, &header_, &inner_headers_}) {
+    for (const TableRow* other : *list) {
+      if (other != &row && (includes_titles || other->cells.size() > 1)) rows.push_back(other);
+    }
+  }
+  return rows;
+}
+
+std::string TableContext::FormatHeading(const TableRow& row, size_t index) const {
+  std::string heading;
+  for (const TableRow* other : ListRows(row, /*includes_titles=*/false)) {
+    if (index < other->cells.size() && !other->cells[index].empty())
+      heading += (heading.empty() ? "" : " ") + other->cells[index];
+  }
+  return heading;
+}
+
+}  // namespace codedlm::library

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace codedlm::library {
+
+// A line of a document, or a record of a CSV file.
+struct TableRow {
+  std::string text;                // Not empty.
+  std::vector<std::string> cells;  // Without the empty ones at the end. Prose has at most one.
+  bool follows_empty_row = false;
+};
+
+// Follows the rows of a document, and knows which of them a passage must repeat before the next
+// one: the title and header of its own table, and the latest subheading.
+class TableContext {
+ public:
+  // The context keeps a pointer to `row`.
+  void AddRow(const TableRow& row);
+
+  // Returns the rows that precede and explain `row`, which is the last one added.
+  std::vector<const TableRow*> ListRows(const TableRow& row, bool includes_titles) const;
+  // Returns the headings of the column at `index`, or an empty text.
+  std::string FormatHeading(const TableRow& row, size_t index) const;
+
+ private:
+  void AddSingleCell(const TableRow& row);
+  void StartTable(const TableRow& row);
+  bool ExtendsHeader(const TableRow& row) const;
+  void AddBodyRow(const TableRow& row);
+
+  std::vector<const TableRow*> titles_;
+  std::vector<const TableRow*> header_;
+  // Rows within the body that may be a subheading, or the header of the rows after them.
+  std::vector<const TableRow*> inner_headers_;
+  std::vector<const TableRow*> recent_lines_;  // Those of one cell since the last row of several.
+  const TableRow* previous_row_ = nullptr;     // Of several cells.
+  size_t column_count_ = 0;
+  bool is_in_header_ = false;
+  bool has_empty_row_ = false;  // Since `previous_row_`.
+};
+
+}  // namespace codedlm::library
