@@ -29,21 +29,28 @@ std::string FindBoardObstacle(const Json& status, const RolloutBoard& board) {
   return FindRestartObstacle(status, nodes);
 }
 
+bool IsRejectingDevice(const RolloutBoard& board) {
+  return !board.nodes[0].is_coordinator && !board.rejection_reason.empty();
+}
+
 class RolloutPlanner {
  public:
   RolloutPlanner(const station::SpecRecord& record, const RolloutView& view)
-      : view_(view), status_(view.status), record_(record), rollout_(record_.rollout) {}
+      : view_(view), status_(view.status), record_(record), rollout_(record_.rollout) {
+    // Once no rollback is possible, a stalled board gets further turns.
+    if (!rollout_.previous_toml.empty()) MarkStalledBoards(record, view_.boards);
+  }
 
   RolloutStep PlanStep() {
-    for (const RolloutBoard& board : view_.boards) {
-      if (board.rejection_reason.empty() || rollout_.previous_toml.empty()) continue;
-      return PlanRollback(
-          fmt::format("the board of {} reports: {}", board.GetName(), board.rejection_reason));
-    }
+    if (const RolloutBoard* board = FindRejection(); board != nullptr)
+      return PlanRejectionRollback(*board);
     const std::string awaited = AdvanceRollout();
+    if (const RolloutBoard* board = FindUnrefutedRejection(); board != nullptr && awaited.empty())
+      return PlanRejectionRollback(*board);
     if (awaited.empty()) rollout_ = {.owns_station_drain = rollout_.owns_station_drain};
     if (!awaited.empty() && view_.stalled_time >= std::chrono::seconds(record_.timeout_seconds)) {
       if (!rollout_.previous_toml.empty()) {
+        if (TrySkipAwaitedDevices()) return {record_, awaited};
         return PlanRollback(
             fmt::format("no progress for {} s: {}", record_.timeout_seconds, awaited));
       }
@@ -57,6 +64,50 @@ class RolloutPlanner {
   }
 
  private:
+  size_t GetMaxFaultyCount() const { return status_.at("code").at("f"); }
+
+  const RolloutBoard* FindRejection() const {
+    if (rollout_.previous_toml.empty()) return nullptr;
+    // A coordinator that cannot write its files must not serve beside those that have the new ones.
+    const auto board = std::ranges::find_if(view_.boards, [this](const RolloutBoard& candidate) {
+      return candidate.has_write_error && HasStoreAccess(status_, candidate.nodes[0]);
+    });
+    return board != view_.boards.end() ? &*board
+                                       : FindRollbackCause(view_.boards, GetMaxFaultyCount());
+  }
+
+  // A device's rejection stands unless an honest device is among those that have the files.
+  const RolloutBoard* FindUnrefutedRejection() const {
+    const auto board = std::ranges::find_if(view_.boards, IsRejectingDevice);
+    const size_t updated_count = std::ranges::count_if(view_.boards, [](const RolloutBoard& other) {
+      return !other.nodes.back().is_coordinator && !other.is_outdated &&
+             other.rejection_reason.empty();
+    });
+    const bool is_refuted = board == view_.boards.end() || updated_count > GetMaxFaultyCount();
+    return is_refuted || rollout_.previous_toml.empty() ? nullptr : &*board;
+  }
+
+  RolloutStep PlanRejectionRollback(const RolloutBoard& board) {
+    return PlanRollback(
+        fmt::format("the board of {} reports: {}", board.GetName(), board.rejection_reason));
+  }
+
+  // Up to f devices can fail or stall on purpose, which says nothing about the spec.
+  bool TrySkipAwaitedDevices() {
+    std::set<std::string> names = record_.stalled_boards;
+    for (const RolloutBoard& board : view_.boards) {
+      if (IsRejectingDevice(board)) names.insert(board.GetName());
+    }
+    names.insert(awaited_boards_.begin(), awaited_boards_.end());
+    const auto is_device = [](const std::string& name) { return name.starts_with("device"); };
+    if (awaited_boards_.empty() || names.size() > GetMaxFaultyCount() ||
+        !std::ranges::all_of(names, is_device)) {
+      return false;
+    }
+    record_.stalled_boards.merge(awaited_boards_);
+    return true;
+  }
+
   RolloutStep PlanRollback(std::string reason) {
     rollout_.draining_board.clear();
     return {station::MakeRollbackSpec(record_, std::move(reason)), "starting a rollback"};
@@ -90,6 +141,7 @@ class RolloutPlanner {
   // A released board that has stopped reporting stays pending only while its node runs, and only
   // until it can have pulled its files from another coordinator.
   bool IsPending(const std::string& name) const {
+    if (record_.stalled_boards.contains(name) && !rollout_.previous_toml.empty()) return false;
     const auto board = std::ranges::find_if(view_.boards, [&](const RolloutBoard& candidate) {
       return candidate.IsReleased({.released_boards = {name}});
     });
@@ -110,15 +162,15 @@ class RolloutPlanner {
                                  std::bind_front(&RolloutPlanner::HasRecovered, this)));
   }
 
-  std::string DescribePendingBoards() const {
-    std::set<std::string> names = rollout_.released_boards;
-    std::erase_if(names, [this](const std::string& name) { return !IsPending(name); });
-    if (names.empty()) return {};
+  std::string DescribePendingBoards() {
+    awaited_boards_ = rollout_.released_boards;
+    std::erase_if(awaited_boards_, [this](const std::string& name) { return !IsPending(name); });
+    if (awaited_boards_.empty()) return {};
     uint64_t shard_count = 0;
     for (const Json& device : status_.at("devices"))
       shard_count += device.value("loaded_shards", 0);
-    return fmt::format("waiting for {}; the devices have {} shards", fmt::join(names, ", "),
-                       shard_count);
+    return fmt::format("waiting for {}; the devices have {} shards",
+                       fmt::join(awaited_boards_, ", "), shard_count);
   }
 
   // A board that does not serve costs no margin, and its repair can add some.
@@ -150,8 +202,10 @@ class RolloutPlanner {
     rollout_.released_boards.clear();
     rollout_.serving_nodes.clear();
     if (!boards.empty()) return ReleaseNextBoard(boards);
-    const bool is_settled = view_.are_all_boards_known &&
-                            std::ranges::none_of(view_.boards, &RolloutBoard::is_starting);
+    for (const RolloutBoard& board : view_.boards) {
+      if (board.is_starting && !IsRejectingDevice(board)) awaited_boards_.insert(board.GetName());
+    }
+    const bool is_settled = view_.are_all_boards_known && awaited_boards_.empty();
     return is_settled ? "" : "waiting for the boards' reports";
   }
 
@@ -196,10 +250,11 @@ class RolloutPlanner {
     return DescribePendingBoards();
   }
 
-  const RolloutView& view_;
+  RolloutView view_;
   const Json& status_;
   station::SpecRecord record_;
-  station::RolloutState& rollout_;  // That of `record_`.
+  station::RolloutState& rollout_;        // That of `record_`.
+  std::set<std::string> awaited_boards_;  // Empty if the step waits for something else.
   bool starts_drain_ = false;
 };
 
@@ -211,6 +266,25 @@ bool RolloutBoard::IsReleased(const station::RolloutState& rollout) const {
   return std::ranges::any_of(nodes, [&](StatusNode node) {
     return rollout.released_boards.contains(FormatRolloutName(node));
   });
+}
+
+void MarkStalledBoards(const station::SpecRecord& record, std::vector<RolloutBoard>& boards) {
+  for (RolloutBoard& board : boards) {
+    if (board.rejection_reason.empty() && record.stalled_boards.contains(board.GetName()))
+      board.rejection_reason = fmt::format("no progress for {} s", record.timeout_seconds);
+  }
+}
+
+const RolloutBoard* FindRollbackCause(const std::vector<RolloutBoard>& boards,
+                                      size_t max_faulty_count) {
+  size_t device_count = 0;
+  for (const RolloutBoard& board : boards) {
+    if (board.rejection_reason.empty()) continue;
+    if (IsRejectingDevice(board) ? ++device_count > max_faulty_count : !board.has_write_error) {
+      return &board;
+    }
+  }
+  return nullptr;
 }
 
 RolloutStep PlanRollout(const station::SpecRecord& record, const RolloutView& view) {

@@ -18,9 +18,11 @@ struct RolloutBoard {
 
   StatusNodes nodes;  // Not empty. A coordinator is the first.
   bool is_outdated = false;
-  bool is_starting = false;      // As in BoardReport.
-  std::string rejection_reason;  // Not empty if it has reverted the spec's revision.
+  bool is_starting = false;  // As in BoardReport.
+  // Not empty if it has rejected the spec's revision.
+  std::string rejection_reason;
   bool has_error = false;        // Its nodes cannot run with their present files.
+  bool has_write_error = false;  // As in BoardReport.
 };
 
 // What one coordinator observes.
@@ -33,7 +35,7 @@ struct RolloutView {
   bool is_station_drained = false;
   bool is_idle = false;  // This coordinator is drained, and has nothing more to hand over.
   uint32_t open_answer_count = 0;  // Of the clients that wait on this coordinator.
-  Duration stalled_time{};         // Since the step or its `awaited` text last changed.
+  Duration stalled_time{};         // Since the last new step or `awaited` text.
 };
 
 struct RolloutStep {
@@ -42,6 +44,15 @@ struct RolloutStep {
   station::SpecRecord record;
   std::string awaited;  // For the operator. Empty once every board has the spec or has rejected it.
 };
+
+// Gives each of the record's stalled_boards a rejection_reason.
+void MarkStalledBoards(const station::SpecRecord& record, std::vector<RolloutBoard>& boards);
+
+// Returns a board whose rejection shows that the spec is at fault, or null. A device can be
+// tampered with, so that takes a coordinator that has tried its files, or over `max_faulty_count`
+// devices.
+const RolloutBoard* FindRollbackCause(const std::vector<RolloutBoard>& boards,
+                                      size_t max_faulty_count);
 
 // Returns the next step towards `record`. Every coordinator may call it, and commits the result
 // only if the store still has `record`. Unless the rollout is all at once, at most one board is

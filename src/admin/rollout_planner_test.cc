@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <random>
+#include <span>
 
 #include "base/version.h"
 
@@ -208,6 +210,56 @@ TEST(RolloutPlannerTest, BoardThatRejectsAFinishedRolloutCausesNoRollback) {
   station.boards.back().rejected_revision = station.record.revision;
   EXPECT_EQ(station.RunRounds(), "");
   EXPECT_EQ(station.record.generation, 2);
+}
+
+// Runs the rollout of "second" with a view in which `change_board` has changed the first devices.
+SpecRecord RunWithFaultyDevices(size_t device_count,
+                                const std::function<void(RolloutBoard&)>& change_board) {
+  ModelStation station;
+  station.WriteSpec("second", false);
+  for (int round = 0; round < 100 && station.record.generation == 2; ++round) {
+    for (size_t id = 0; id < kModelCoordinatorCount; ++id) {
+      for (ModelStation::Board& board : station.boards) station.RunBoard(board);
+      for (ModelStation::Board& board : station.boards) station.RunBoard(board);
+      RolloutView view = station.MakeView(id);
+      for (RolloutBoard& board :
+           std::span(view.boards).subspan(kModelCoordinatorCount, device_count)) {
+        change_board(board);
+      }
+      if (PlanRollout(station.record, view).record == station.record && round % 10 == 9)
+        view.stalled_time = std::chrono::seconds(station.record.timeout_seconds);
+      const RolloutStep step = PlanRollout(station.record, view);
+      station.CommitStep(station.record, step.record);
+      if (!step.awaited.empty() || station.record.generation > 2) continue;
+      EXPECT_GE(station.CountBoards("second"), station.boards.size() - device_count);
+      return station.record;
+    }
+  }
+  EXPECT_EQ(station.record.generation, 3);
+  return station.record;
+}
+
+TEST(RolloutPlannerTest, OnlyMoreThanFDevicesCauseARollback) {
+  for (const auto& change_board : std::vector<std::function<void(RolloutBoard&)>>{
+           [](RolloutBoard& board) { board.rejection_reason = "it exits"; },
+           [](RolloutBoard& board) { board.is_outdated = true; },
+           [](RolloutBoard& board) { board.is_starting = true; }}) {
+    const SpecRecord record = RunWithFaultyDevices(1, change_board);
+    EXPECT_EQ(record.content.station_toml, "second");
+    EXPECT_EQ(*station::ParseSpecRecord(FormatJson(station::FormatSpecRecord(record))), record);
+    EXPECT_EQ(RunWithFaultyDevices(2, change_board).content.station_toml, "first");
+  }
+}
+
+TEST(RolloutPlannerTest, WriteErrorOfACoordinatorCausesARollbackOnlyIfItHasTheStore) {
+  ModelStation station;
+  station.WriteSpec("second", false);
+  RolloutView view = station.MakeView(0);
+  view.boards[1].rejection_reason = "cannot write";
+  view.boards[1].has_write_error = true;
+  EXPECT_EQ(PlanRollout(station.record, view).record.content.station_toml, "first");
+  view.status["coordinators"][1]["state"] = "recovering";
+  EXPECT_EQ(PlanRollout(station.record, view).record.content.station_toml, "second");
 }
 
 TEST(RolloutPlannerTest, CoordinatorThatHasJustStartedEndsNoRollout) {

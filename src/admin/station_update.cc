@@ -3,6 +3,7 @@
 #include <future>
 
 #include "admin/progress_wait.h"
+#include "admin/rollout_planner.h"
 #include "admin/spec_client.h"
 #include "admin/update_check.h"
 #include "station/config_parser.h"
@@ -269,11 +270,18 @@ class StationUpdate {
 
   Result<std::string> PollWithoutStore() {
     if (has_installer_ && !record_.rollout.previous_toml.empty()) {
+      std::vector<RolloutBoard> boards;
       for (const station::ReportingBoard& board : installer_.ListMemberBoards(spec_)) {
         if (board.rejected_revision != record_.revision) continue;
-        CODEDLM_RETURN_IF_ERROR(FollowRecord(station::MakeRollbackSpec(
-            record_, fmt::format("board {} reports: {}", board.serial, board.rejection_reason))));
-        break;
+        const station::NodeName& node = board.nodes[0].name;
+        boards.push_back({.nodes = {{node.role == net::NodeRole::kCoordinator, node.id}},
+                          .rejection_reason = fmt::format("board {} reports: {}", board.serial,
+                                                          board.rejection_reason),
+                          .has_write_error = board.has_write_error});
+      }
+      if (const RolloutBoard* cause = FindRollbackCause(boards, previous_spec_.max_faulty_count)) {
+        CODEDLM_RETURN_IF_ERROR(
+            FollowRecord(station::MakeRollbackSpec(record_, cause->rejection_reason)));
       }
     }
     return std::string("waiting for a coordinator that has the store");
@@ -310,8 +318,11 @@ class StationUpdate {
     std::string errors;
     for (const Json& node : reply_->body.at("nodes")) {
       const std::string name = node.at("node");
-      if (node.at("config") == "current") continue;
-      if (node.at("has_board") == true) {
+      if (node.at("config") == "current") {
+        if (node.at("error").is_null() || node.at("is_in_contact") == true) continue;
+        errors += fmt::format("\n{} has the change, but does not run: {}", name,
+                              client::GetText(node, "error"));
+      } else if (node.at("has_board") == true) {
         errors += fmt::format("\nThe board of {} keeps its previous files: {}", name,
                               client::GetText(node, "error"));
       } else if (node.at("is_in_contact") == false) {

@@ -13,9 +13,26 @@ namespace {
 constexpr Duration kRolloutTickInterval = std::chrono::milliseconds(250);
 // A settled board reports every 10 s.
 constexpr Duration kRosterFillDuration = std::chrono::seconds(12);
+constexpr size_t kMaxAwaitedTextCount = 20000;
 
 admin::StatusNode ConvertNodeName(const station::NodeName& name) {
   return {name.role == net::NodeRole::kCoordinator, name.id};
+}
+
+// The station keeps trying a stalled board after the rollout, but no command waits for that.
+std::string DescribeAwaited(const station::SpecRecord& record, const admin::RolloutView& view,
+                            bool is_stored) {
+  const auto is_settled = [&](const admin::RolloutBoard& board) {
+    return record.stalled_boards.contains(board.GetName()) || !board.rejection_reason.empty() ||
+           !(board.is_outdated || board.is_starting);
+  };
+  if (!record.stalled_boards.empty() && record.rollout.previous_toml.empty() &&
+      !record.rollout.owns_station_drain && std::ranges::all_of(view.boards, is_settled)) {
+    return {};
+  }
+  const admin::RolloutStep step = admin::PlanRollout(record, view);
+  const bool is_committed = is_stored && step.record == record;
+  return step.awaited.empty() && !is_committed ? "waiting for a write to the store" : step.awaited;
 }
 
 }  // namespace
@@ -81,6 +98,7 @@ admin::RolloutBoard RolloutController::CompareBoard(const station::ReportingBoar
   }
   if (board.rejected_revision == spec_.GetRecord().revision) {
     result.rejection_reason = board.rejection_reason;
+    result.has_write_error = board.has_write_error;
   }
   return result;
 }
@@ -130,6 +148,12 @@ void RolloutController::UpdateOwnDrain(const station::SpecRecord& record) {
   }
 }
 
+// A node that keeps restarting repeats its earlier states, which is no progress.
+bool RolloutController::IsProgress(const admin::RolloutStep& step) const {
+  return step.record != planned_record_ ||
+         (awaited_texts_.size() < kMaxAwaitedTextCount && !awaited_texts_.contains(step.awaited));
+}
+
 void RolloutController::RunTick() {
   if (!spec_.IsStored()) {
     progress_time_ = loop_.GetTime();
@@ -145,14 +169,15 @@ void RolloutController::RunTick() {
     if (is_running || std::ranges::any_of(view.boards, &admin::RolloutBoard::is_outdated)) {
       view.status = FormatOwnStatus();
       step = admin::PlanRollout(record, view);
-      if (step.record == last_step_.record && step.awaited == last_step_.awaited) {
+      if (!IsProgress(step)) {
         view.stalled_time = loop_.GetTime() - progress_time_;
         step = admin::PlanRollout(record, view);
       }
     }
   }
-  if (step.record != last_step_.record || step.awaited != last_step_.awaited) {
-    last_step_ = step;
+  if (IsProgress(step)) {
+    if (std::exchange(planned_record_, step.record) != step.record) awaited_texts_.clear();
+    awaited_texts_.insert(step.awaited);
     progress_time_ = loop_.GetTime();
   }
   if (step.record == record) return;
@@ -271,10 +296,8 @@ Json RolloutController::DescribeSpec() {
   if (body["has_store"] == false) return body;
   admin::RolloutView view = ObserveStation();
   view.status = FormatOwnStatus();
-  const admin::RolloutStep step = admin::PlanRollout(record, view);
-  const bool is_committed = spec_.IsStored() && step.record == record;
-  body["awaited"] = FormatOptionalText(
-      step.awaited.empty() && !is_committed ? "waiting for a write to the store" : step.awaited);
+  body["awaited"] = FormatOptionalText(DescribeAwaited(record, view, spec_.IsStored()));
+  admin::MarkStalledBoards(record, view.boards);
   body["is_upgraded"] = log_.GetClusterVersion() >= coordinator::kClusterVersion5;
   body["is_station_drained"] = view.is_station_drained;
   body["nodes"] = Json::array();

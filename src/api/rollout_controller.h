@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -44,6 +45,7 @@ class RolloutController {
   bool CanMakeCoordinatorFiles(const station::ReportedNode& node);
   void SetCoordinatorPresence(const station::ReportingBoard& board, proto::EnrollmentReply& reply);
   void UpdateOwnDrain(const station::SpecRecord& record);
+  bool IsProgress(const admin::RolloutStep& step) const;
   void RunTick();
 
   EventLoop& loop_;
@@ -55,8 +57,9 @@ class RolloutController {
   std::string parsed_revision_;
   station::StationSpec parsed_spec_;
   std::map<std::string, FilesCheck> files_checks_;  // By node.
-  admin::RolloutStep last_step_;
-  TimePoint progress_time_;  // When `last_step_` last changed.
+  station::SpecRecord planned_record_;              // Of the last step.
+  std::set<std::string> awaited_texts_;  // Of the steps since `planned_record_` last changed.
+  TimePoint progress_time_;              // Of the last step that satisfied IsProgress.
   bool owns_coordinator_drain_ = false;
   bool is_writing_ = false;
   CallbackGuard guard_;

@@ -81,6 +81,7 @@ Result<SpecRecord> MakeNextSpec(const SpecRecord& parent, SpecContent content) {
   ++record.generation;
   record.content = std::move(content);
   record.rollback_reason.clear();
+  record.stalled_boards.clear();
   record.revision = ComputeRevision(record);
   return record;
 }
@@ -110,6 +111,7 @@ SpecRecord FastForwardSpec(const SpecRecord& current, const SpecRecord& candidat
 Json FormatSpecRecord(const SpecRecord& record) {
   Json json = record;
   json["version"] = kSpecRecordVersion;
+  if (!record.stalled_boards.empty()) json["stalled_boards"] = record.stalled_boards;
   return json;
 }
 
@@ -122,6 +124,7 @@ Result<SpecRecord> ParseSpecRecord(std::string_view text) {
   }
   try {
     auto record = json.get<SpecRecord>();
+    record.stalled_boards = json.value("stalled_boards", record.stalled_boards);
     if (record.revision == ComputeRevision(record) &&
         !record.retired_key_digests.contains(record.content.api_key_digest)) {
       return record;
@@ -140,6 +143,7 @@ Result<SpecRecord> ReadSpecRecord(const fs::path& path) {
 
 std::string FormatSpecCopy(SpecRecord record) {
   record.rollout = {};
+  record.stalled_boards.clear();
   return FormatJson(FormatSpecRecord(record)) + "\n";
 }
 

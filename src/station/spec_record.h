@@ -57,6 +57,8 @@ struct SpecRecord {
   std::string rollback_reason;                  // Empty unless this generation undoes its parent.
   uint32_t timeout_seconds = kDefaultRolloutTimeoutSeconds;  // For each step of a rollout.
   RolloutState rollout;
+  // The devices' boards on which this generation's rollout has timed out. Only the store has them.
+  std::set<std::string> stalled_boards;
 };
 
 std::string FormatKeyDigest(std::string_view api_key);

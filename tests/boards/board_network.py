@@ -27,6 +27,13 @@ BACKUP = "backup/stations/north"
 ONE_DEVICE = ("--devices", 1, "-k", 1, "-f", 0)
 UPDATE = ("station", "update")
 APPROVAL = ("board", "approve", "spare", "--yes", "--coordinator")
+# Each changes the state directory "$0" in the mount namespace of one agent.
+CARD_SCRIPTS = {
+    "read-only": 'mount --bind "$0" "$0"; mount -o remount,bind,ro "$0"',
+    # A node would free the space of its disk cache.
+    "full": """mount -t tmpfs -o size=32m card "$0"; cp -a . "$0"; rm -rf "$0"/data/*/disk-cache
+        ! cat /dev/zero > "$0"/filler""",
+}
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 
@@ -77,8 +84,14 @@ class Board:
     def run_program(self, *command):
         return run_command(*self._prefix, *command)
 
-    def switch_on(self):
+    def switch_on(self, card_state=None):
+        """`card_state` is a key of CARD_SCRIPTS, and lasts until the board is switched off."""
+        prefix = ()
+        if card_state:
+            script = f'set -e; cd "$0"; {CARD_SCRIPTS[card_state]}; exec "$@"'
+            prefix = ("unshare", "--mount", "sh", "-c", script, self.directory)
         self.start_program(
+            *prefix,
             *(get_binary_path(), "board", "run", "--serial", self.serial),
             *("--join-file", self.join_file, "--state-directory", self.directory),
         )

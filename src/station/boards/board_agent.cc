@@ -30,6 +30,8 @@ constexpr Duration kAddressCheckPeriod = std::chrono::seconds(2);
 constexpr Duration kSuspensionTimeout = std::chrono::seconds(15);
 // After this time, no reply can rest on a heartbeat or a vote of a stopped coordinator.
 constexpr Duration kErasureDelay = 2 * kReportTimeout;
+// Limits how often a write that keeps failing restarts the nodes.
+constexpr Duration kWriteRetryDelay = std::chrono::seconds(30);
 constexpr size_t kMaxAnnouncedServerCount = 64;
 constexpr size_t kMaxReplyBytes = 8 << 20;
 
@@ -79,7 +81,7 @@ class BoardAgent {
 
   Status StartAgent() {
     CODEDLM_RETURN_IF_ERROR(announcements_.BindPort());
-    CODEDLM_RETURN_IF_ERROR(trial_.FinishRevert());
+    HandleWriteResult(trial_.FinishRevert());
     return LoadNodes();
   }
 
@@ -96,6 +98,13 @@ class BoardAgent {
     report_.set_error(address_error_.empty() ? exit_error_ : address_error_);
     const std::string failure = trial_.FindFailure(report_.error(), now);
     if (!failure.empty()) return RevertFiles(failure);
+    if (trial_.IsReverting() && now >= write_retry_time_) {
+      HandleWriteResult(trial_.FinishRevert());
+      if (!trial_.IsReverting()) {
+        supervisor_.reset();
+        return LoadNodes();
+      }
+    }
     trial_.UpdateReport(now, report_);
     return supervisor_->StartDueNodes(now).GetStatus();
   }
@@ -110,10 +119,16 @@ class BoardAgent {
     std::string last_message;
   };
 
+  // No failed write ends the agent, because the nodes can run with the files that they have.
+  void HandleWriteResult(const Status& status) {
+    LogChange("disk", status.GetMessage(), write_error_);
+    write_retry_time_ = status.IsOk() ? TimePoint() : loop_.GetTime() + kWriteRetryDelay;
+  }
+
   Status RevertFiles(const std::string& reason) {
     spdlog::warn("reverting to the previous configuration: {}", reason);
     supervisor_.reset();
-    CODEDLM_RETURN_IF_ERROR(trial_.RevertFiles(reason));
+    HandleWriteResult(trial_.RevertFiles(reason));
     return LoadNodes();
   }
 
@@ -253,8 +268,28 @@ class BoardAgent {
     if (reply.nodes_to_install().empty() && !reply.is_device_replaced() && !removes_coordinator) {
       return {};
     }
-    supervisor_.reset();
-    CODEDLM_RETURN_IF_ERROR(trial_.BeginTrial(reply, loop_.GetTime()));
+    // The report tells the station not to send a rejected revision again.
+    const std::string& revision = reply.spec_revision();
+    if (revision.empty() ? now < write_retry_time_ : revision == report_.rejected_revision()) {
+      return {};
+    }
+    Status status = directory_.CheckWriteAccess();
+    if (status.IsOk()) status = trial_.BeginTrial(reply, now);
+    const bool has_stopped_nodes = status.IsOk();
+    if (has_stopped_nodes) {
+      supervisor_.reset();
+      trial_.RestartTimeout(loop_.GetTime());
+      status = ChangeNodes(reply, removes_coordinator);
+      // One of the board's two nodes may have its new files. RunTick repeats a failed revert.
+      if (!status.IsOk()) HandleWriteResult(trial_.RevertFiles(status.GetMessage()));
+    }
+    HandleWriteResult(status);
+    if (!status.IsOk()) trial_.RecordWriteError(revision, status);
+    trial_.UpdateReport(now, report_);
+    return has_stopped_nodes ? LoadNodes() : Status();
+  }
+
+  Status ChangeNodes(const proto::EnrollmentReply& reply, bool removes_coordinator) {
     if (reply.is_device_replaced()) {
       CODEDLM_RETURN_IF_ERROR(directory_.RemoveNode(net::NodeRole::kDevice));
     }
@@ -266,7 +301,7 @@ class BoardAgent {
     for (const proto::NodeFiles& files : reply.nodes_to_install()) {
       CODEDLM_RETURN_IF_ERROR(directory_.InstallNode(files));
     }
-    return LoadNodes();
+    return {};
   }
 
   net::AsioEventLoop& loop_;
@@ -286,6 +321,8 @@ class BoardAgent {
   TimePoint suspension_end_time_;
   bool is_unconfigured_ = directory_.HasUnconfiguredMarker();  // The spec lacks the coordinator.
   std::string marker_error_;
+  std::string write_error_;
+  TimePoint write_retry_time_;
   TimePoint erasure_time_;   // The earliest at which the coordinator may be removed.
   uint32_t exit_count_ = 0;  // Of the nodes, since their files last changed.
   std::string exit_error_;

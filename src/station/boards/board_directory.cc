@@ -1,9 +1,11 @@
 #include "station/boards/board_directory.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <cstdio>
+#include <set>
 
 #include "base/file.h"
 #include "station/boards/node_files.h"
@@ -37,18 +39,31 @@ fs::path ReadConfiguredDirectory(const fs::path& config_file, std::string_view k
   return text.empty() ? fs::path() : config_file.parent_path() / text;
 }
 
-// Removes only what a node of `role` writes, because the operator may name any directory.
-Status EraseNodeData(const fs::path& data_directory, net::NodeRole role) {
-  static const std::vector<std::string> kCoordinatorDataPaths = {
-      "store",          "weight-keys",    "weight-keys.tmp", "evidence",       "embeddings",
-      "models/current", "models/partial", "models/text",     "models/weights", "disk-cache"};
-  static const std::vector<std::string> kDeviceDataPaths = {"shards", "witness", "disk-cache"};
+// Whether `name` is an entry that a node of `role` writes into its data directory.
+bool IsNodeData(const std::string& name, net::NodeRole role) {
+  static const std::set<std::string> kCoordinatorNames = {
+      "store", "weight-keys", "weight-keys.tmp", "evidence", "embeddings", "library", "crashes"};
+  if (role == net::NodeRole::kDevice) return name == "shards" || name == "witness";
+  return kCoordinatorNames.contains(name) || name.starts_with("store-before-version-");
+}
+
+// Removes only what a node of `role` writes, because the operator may name any directory. Both
+// roles write a disk cache, which stays if `data_directory` is `other_node_directory`.
+Status EraseNodeData(const fs::path& data_directory, net::NodeRole role,
+                     const fs::path& other_node_directory) {
   std::error_code error;
   if (!fs::is_directory(data_directory, error)) return {};
-  for (const std::string& path :
-       role == net::NodeRole::kDevice ? kDeviceDataPaths : kCoordinatorDataPaths) {
-    CODEDLM_RETURN_IF_ERROR(RemoveTree(data_directory / path));
+  std::vector<fs::path> paths = ListReadableEntries(data_directory);
+  std::erase_if(paths, [&](const fs::path& path) { return !IsNodeData(path.filename(), role); });
+  if (!fs::equivalent(data_directory, other_node_directory, error)) {
+    paths.push_back(data_directory / "disk-cache");
   }
+  if (role == net::NodeRole::kCoordinator) {
+    for (const char* name : {"current", "partial", "text", "weights"}) {
+      paths.push_back(data_directory / "models" / name);
+    }
+  }
+  for (const fs::path& path : paths) CODEDLM_RETURN_IF_ERROR(RemoveTree(path));
   return {};
 }
 
@@ -93,13 +108,17 @@ Result<BoardDirectory> BoardDirectory::Open(const fs::path& path, const std::str
                                             const X509& root) {
   const BoardDirectory directory(fs::absolute(path), serial);
   CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(directory.path_));
-  // An unchanged directory needs no write, so a board with a full disk still starts.
+  Status status = directory.EraseRemovedNodes();
   const auto stored_root = ReadCertificate(directory.GetRootCaFile());
-  if (!stored_root.IsOk() || X509_cmp(stored_root->get(), &root) != 0) {
-    CODEDLM_RETURN_IF_ERROR(WriteCertificate(root, directory.GetRootCaFile()));
+  if (status.IsOk() && (!stored_root.IsOk() || X509_cmp(stored_root->get(), &root) != 0)) {
+    status = WriteCertificate(root, directory.GetRootCaFile());
   }
-  CODEDLM_RETURN_IF_ERROR(directory.EraseRemovedNodes());
-  if (!directory.ListRoles().empty()) return directory;
+  if (!directory.ListRoles().empty()) {
+    // The installed nodes need neither write, and must also start on a full or read-only disk.
+    if (!status.IsOk()) spdlog::warn("{}", status.GetMessage());
+    return directory;
+  }
+  CODEDLM_RETURN_IF_ERROR(status);
   const net::TlsCredentials credentials = directory.GetCredentials();
   const auto key = ReadCertifiedKey(credentials.certificate_file, credentials.key_file);
   // With another serial number, the key is from the board on which the image was made.
@@ -185,8 +204,24 @@ Result<std::string> BoardDirectory::RelocateConfig(const proto::NodeFiles::File&
   return FormatToml(table);
 }
 
+fs::path BoardDirectory::ReadOtherNodeDataDirectory(net::NodeRole role) const {
+  const net::NodeRole other_role =
+      role == net::NodeRole::kDevice ? net::NodeRole::kCoordinator : net::NodeRole::kDevice;
+  return ReadConfiguredDirectory(GetConfigFile(other_role), "data_directory");
+}
+
+Status BoardDirectory::CheckWriteAccess() const {
+  return access(path_.c_str(), W_OK) == 0 ? Status() : MakeFileError("write to", path_);
+}
+
 Status BoardDirectory::InstallNode(const proto::NodeFiles& files) const {
   CODEDLM_RETURN_IF_ERROR(CheckNodeFiles(files));
+  const Status status = InstallFromStaging(files);
+  const Status removal = RemoveTree(GetStagingDirectory());
+  return status.IsOk() ? removal : status;
+}
+
+Status BoardDirectory::InstallFromStaging(const proto::NodeFiles& files) const {
   const net::NodeRole role =
       files.is_coordinator() ? net::NodeRole::kCoordinator : net::NodeRole::kDevice;
   const fs::path staging = GetStagingDirectory();
@@ -208,7 +243,8 @@ Status BoardDirectory::InstallNode(const proto::NodeFiles& files) const {
   const fs::path directory = GetNodeDirectory(role);
   if (!fs::exists(directory)) {
     CODEDLM_RETURN_IF_ERROR(EraseNodeData(
-        ReadConfiguredDirectory(staging / GetConfigFile(role).filename(), "data_directory"), role));
+        ReadConfiguredDirectory(staging / GetConfigFile(role).filename(), "data_directory"), role,
+        ReadOtherNodeDataDirectory(role)));
     CODEDLM_RETURN_IF_ERROR(RemoveTree(path_ / "data" / net::GetRoleName(role)));
     return RenameDurably(staging, directory);
   }
@@ -217,8 +253,7 @@ Status BoardDirectory::InstallNode(const proto::NodeFiles& files) const {
     return MakeFileError("replace", directory);
   }
   CODEDLM_ASSIGN_OR_RETURN(const File parent, File::OpenForReading(path_));
-  CODEDLM_RETURN_IF_ERROR(parent.SyncToDisk());
-  return RemoveTree(staging);
+  return parent.SyncToDisk();
 }
 
 Status BoardDirectory::RemoveNode(net::NodeRole role) const {
@@ -251,6 +286,9 @@ Status BoardDirectory::RestoreConfigFiles(const proto::NodeFiles& files) const {
                                                                      : net::NodeRole::kDevice);
   if (!fs::exists(directory)) return {};  // The node has been replaced.
   for (const proto::NodeFiles::File& file : files.files()) {
+    // A failed installation is thus reverted without a write.
+    const Result<std::string> content = ReadNodeFile(directory / file.name());
+    if (content.IsOk() && *content == file.content()) continue;
     CODEDLM_RETURN_IF_ERROR(
         WriteFileAtomically(directory / file.name(), {ViewBytes(file.content())}, 0600));
   }
@@ -272,11 +310,12 @@ Status BoardDirectory::EraseRemovedNodes() const {
   for (const net::NodeRole role : {net::NodeRole::kCoordinator, net::NodeRole::kDevice}) {
     if (fs::exists(GetNodeDirectory(role))) continue;
     const fs::path config_file = GetRemovedDirectory(role) / GetConfigFile(role).filename();
-    CODEDLM_RETURN_IF_ERROR(
-        EraseNodeData(ReadConfiguredDirectory(config_file, "data_directory"), role));
-    // Versions up to 0.3.0 removed a node's configuration, and left its data.
+    CODEDLM_RETURN_IF_ERROR(EraseNodeData(ReadConfiguredDirectory(config_file, "data_directory"),
+                                          role, /*other_node_directory=*/{}));
+    // The node may have had other data directories, and versions up to 0.3.0 erased none.
     for (const fs::path& data_directory : ListReadableEntries(path_ / "data")) {
-      CODEDLM_RETURN_IF_ERROR(EraseNodeData(data_directory, role));
+      CODEDLM_RETURN_IF_ERROR(
+          EraseNodeData(data_directory, role, ReadOtherNodeDataDirectory(role)));
     }
     CODEDLM_RETURN_IF_ERROR(RemoveTree(GetRemovedDirectory(role)));
   }

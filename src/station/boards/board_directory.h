@@ -21,6 +21,7 @@ namespace codedlm::station {
 class BoardDirectory {
  public:
   // Creates the directory and the key if they are missing, and erases the data of removed nodes.
+  // A failed write is an error only for a blank board.
   static Result<BoardDirectory> Open(const std::filesystem::path& path, const std::string& serial,
                                      const X509& root);
 
@@ -32,6 +33,7 @@ class BoardDirectory {
 
   // Refuses files that no station of the cooperative can have made for this board.
   Status CheckNodeFiles(const proto::NodeFiles& files) const;
+  Status CheckWriteAccess() const;  // Fails on a read-only disk, but not on a full one.
   // Each of these takes full effect or none, also after a power loss. The node must not be running.
   // A node that is new on this board starts with an empty data directory, and any other keeps its
   // data. A removed node's data is erased, because a coordinator's has secrets and users' requests.
@@ -40,7 +42,7 @@ class BoardDirectory {
 
   // Returns the files of the installed nodes that a spec determines, which include no key.
   Result<std::vector<proto::NodeFiles>> ReadConfigFiles() const;
-  // Writes such files back. Repeat it after a power loss. The node must not be running.
+  // Writes such files back. Repeat it after a power loss, and then restart the node.
   Status RestoreConfigFiles(const proto::NodeFiles& files) const;
   std::filesystem::path GetTrialFile() const { return path_ / "trial"; }
 
@@ -62,6 +64,9 @@ class BoardDirectory {
   }
   Status CreateKey() const;
   Status EraseRemovedNodes() const;
+  Status InstallFromStaging(const proto::NodeFiles& files) const;
+  // Returns an empty path unless the board has a node of the role other than `role`.
+  std::filesystem::path ReadOtherNodeDataDirectory(net::NodeRole role) const;
   Result<std::string> RelocateConfig(const proto::NodeFiles::File& file) const;
 
   std::filesystem::path path_;  // Absolute.

@@ -39,6 +39,7 @@ struct ReportingBoard {
   bool is_starting = false;
   std::string rejected_revision;
   std::string rejection_reason;
+  bool has_write_error = false;
 };
 
 // The boards that have recently reported to one enrollment server.

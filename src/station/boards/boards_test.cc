@@ -181,9 +181,15 @@ class BoardDirectoryTest : public ::testing::Test {
 
   static constexpr NodeName kCoordinator{net::NodeRole::kCoordinator, 1};
   static constexpr std::string_view kSecretText = "secret";
-  static constexpr std::array kCoordinatorFiles = {"store/etcd/log", "weight-keys",
+  static constexpr std::array kCoordinatorFiles = {"store/etcd/log",
+                                                   "weight-keys",
                                                    "weight-keys.tmp",
-                                                   "models/weights/0/weight-keys", "evidence/0"};
+                                                   "models/weights/0/weight-keys",
+                                                   "evidence/0",
+                                                   "library/0",
+                                                   "crashes/0",
+                                                   "disk-cache/0",
+                                                   "store-before-version-5.json"};
 
   const TemporaryDirectory temporary_directory_;
   const fs::path path_ = temporary_directory_.GetPath();
@@ -272,6 +278,18 @@ TEST_F(BoardDirectoryTest, StartErasesOnlyTheDataOfAFormerCoordinator) {
   EXPECT_TRUE(fs::exists(path_ / "disk/photos"));
 }
 
+TEST_F(BoardDirectoryTest, StartKeepsTheDiskCacheOfTheBoardsOnlyNode) {
+  for (const NodeName& node : {kCoordinator, NodeName{net::NodeRole::kDevice, 3}}) {
+    ASSERT_TRUE(OpenBoard("a").InstallNode(MakeFiles(node, "a")).IsOk());
+    const fs::path cache = path_ / "board/data" / net::GetRoleName(node.role) / "disk-cache/0";
+    fs::create_directories(cache);
+    const BoardDirectory board = OpenBoard("a");
+    EXPECT_TRUE(fs::exists(cache));
+    ASSERT_TRUE(board.RemoveNode(node.role).IsOk());
+    EXPECT_FALSE(fs::exists(cache));
+  }
+}
+
 class ConfigTrialTest : public BoardDirectoryTest {
  protected:
   ConfigTrialTest() { CODEDLM_CHECK(board_.InstallNode(MakeFiles(kCoordinator, "a")).IsOk()); }
@@ -327,6 +345,21 @@ TEST_F(ConfigTrialTest, InterruptedRevertContinuesAtTheNextStart) {
   fs::remove(obstacle);
   ASSERT_TRUE(ConfigTrial(board_, {}).FinishRevert().IsOk());
   EXPECT_EQ(GetDataDirectory(), first_directory);
+}
+
+TEST_F(ConfigTrialTest, TrialThatCannotBeSavedDoesNotStartAndItsRejectionNeedsNoDisk) {
+  fs::create_directory(path_ / "board/trial.tmp");
+  ConfigTrial trial(board_, {});
+  proto::EnrollmentReply reply;
+  reply.set_spec_revision("2-0");
+  const Status status = trial.BeginTrial(reply, {});
+  EXPECT_EQ(trial.FindFailure("error", kTimeoutTime), "");
+  trial.RecordWriteError("2-0", status);
+  proto::BoardReport report;
+  trial.UpdateReport({}, report);
+  EXPECT_EQ(report.rejected_revision(), "2-0");
+  EXPECT_THAT(report.rejection_reason(), HasSubstr("trial.tmp"));
+  EXPECT_TRUE(report.has_write_error());
 }
 
 TEST_F(BoardDirectoryTest, RefusesPathsAndAnotherBoardsCoordinatorFiles) {

@@ -95,7 +95,8 @@ class HttpEnrollmentServer final : public EnrollmentServer, private net::HttpHan
                          .spec_record = report.spec_record(),
                          .is_starting = report.is_starting(),
                          .rejected_revision = report.rejected_revision(),
-                         .rejection_reason = SanitizeReportText(report.rejection_reason())};
+                         .rejection_reason = SanitizeReportText(report.rejection_reason()),
+                         .has_write_error = report.has_write_error()};
     for (const proto::BoardReport::InstalledNode& node : report.nodes()) {
       CODEDLM_ASSIGN_OR_RETURN(board.nodes.emplace_back(), VerifyNode(node, board));
     }

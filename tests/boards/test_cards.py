@@ -1,0 +1,50 @@
+"""A board keeps its data across a boot, and keeps serving with a full or read-only card."""
+
+import pytest
+from board_network import UPDATE, requires_root
+
+from load_tool.errors import LoadToolError
+from load_tool.processes import wait_until
+
+pytestmark = requires_root
+
+
+def list_block_files(board):
+    return set(board.directory.glob("data/*/disk-cache/" + "?" * 64))
+
+
+def test_boot_keeps_the_disk_cache_and_an_unwritable_card_stops_no_board_and_no_update(network):
+    coordinators, devices = network.set_up_redundant_station()
+    body = {"prompt": list(range(3, 203)), "max_tokens": 1}
+    network.connect_client().fetch_json("/v1/completions", "POST", body)
+    wait_until(
+        lambda: all(map(list_block_files, devices)) and any(map(list_block_files, coordinators)),
+        "the boards have saved blocks",
+    )
+    boards = [next(filter(list_block_files, coordinators)), devices[0]]
+    for board in boards:
+        board.switch_off()
+        block_files = list_block_files(board)
+        start_count = board.read_log().count("this board is in use")
+        board.switch_on()
+        wait_until(
+            lambda b=board, n=start_count: b.read_log().count("this board is in use") > n,
+            "the board has started",
+        )
+        assert block_files <= list_block_files(board)
+
+    for index, card_state, error in (
+        (1, "read-only", "Read-only file system"),
+        (2, "full", "No space left on device"),
+    ):
+        devices[1].switch_off()
+        network.wait_for_states({"device-1": "unavailable"})
+        devices[1].switch_on(card_state)
+        network.wait_for_states()
+        network.add_option("device", f"thread_count = {index}")
+        with pytest.raises(LoadToolError, match=f"device-1 keeps its previous files.*{error}"):
+            network.run_on_station(*UPDATE, "--all-at-once")
+        assert f"thread_count = {index}" in devices[4].read_config("device")
+        network.wait_for_states()
+        network.check_answer()
+        network.edit_spec(f"thread_count = {index}\n", "")
