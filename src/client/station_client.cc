@@ -193,6 +193,11 @@ Status StationClient::ReadStationDirectory(const std::filesystem::path& director
       station::LoadCoordinatorConfig(station.GetConfigFile({net::NodeRole::kCoordinator, 0})));
   urls_ = ListApiUrls(config);
   api_key_ = config.api_key;
+  // A rollback can restore the option api_key_file, but not the key in that file.
+  if (const auto record = station.ReadRecord();
+      record.IsOk() && record->retired_key_digests.contains(station::FormatKeyDigest(api_key_))) {
+    CODEDLM_ASSIGN_OR_RETURN(api_key_, station::ReadSecretFile(station.GetApiKeyFile()));
+  }
   if (config.https_certificate_file == config.credentials.certificate_file) {
     ca_file_ = config.credentials.coordinator_ca_file;
   }
