@@ -52,6 +52,21 @@ TEST_F(EnrollmentTest, OptionBeyondTheLimitsOfTomlNamesThatLimit) {
   }
 }
 
+TEST_F(EnrollmentTest, PointAsAThousandsSeparatorIsRefused) {
+  ASSERT_TRUE(InitializeStation(station, options).IsOk());
+  const std::string text(ViewText(*ReadFile(station.GetSpecFile())));
+  const auto read_error = [&](const std::string& value) {
+    const std::string_view heading = "[coordinator_options]\n";
+    std::string edited = text;
+    edited.insert(text.find(heading) + heading.size(),
+                  "request_retention_seconds = " + value + "\n");
+    CODEDLM_CHECK(WriteFileAtomically(station.GetSpecFile(), {ViewBytes(edited)}).IsOk());
+    return station.ReadSpec().GetStatus().GetMessage();
+  };
+  EXPECT_THAT(read_error("172.000  # Two days."), HasSubstr("write 172 or 172000"));
+  for (const char* value : {"172", "172.0", "1.72e5"}) EXPECT_EQ(read_error(value), "");
+}
+
 TEST_F(EnrollmentTest, EachNodeGetsOnlyItsOwnSecretsAndALoadableConfiguration) {
   options.coordinator_options = {"memory_bytes=2e9", "model_directory=/srv/my model"};
   ASSERT_TRUE(InitializeStation(station, options).IsOk());

@@ -215,6 +215,7 @@ Result<StationSpec> StationDirectory::ReadSpec() const {
                      GetSpecFile().string());
   }
   CODEDLM_ASSIGN_OR_RETURN(const toml::table table, ReadTomlFile(GetSpecFile()));
+  CODEDLM_RETURN_IF_ERROR(CheckThousandsSeparators(table, GetSpecFile()));
   return ParseSpec(table, GetSpecFile());
 }
 

@@ -68,6 +68,20 @@ Result<toml::table> ReadTomlFile(const fs::path& path) {
   return ParseToml(ViewText(text), path);
 }
 
+Status CheckThousandsSeparators(const toml::node& node, const fs::path& path) {
+  if (const toml::table* table = node.as_table()) {
+    for (const auto& [key, value] : *table)
+      CODEDLM_RETURN_IF_ERROR(CheckThousandsSeparators(value, path));
+  }
+  const uint64_t value = node.is_floating_point() ? ConvertToUnsigned(node).value_or(0) : 0;
+  const toml::source_region& source = node.source();
+  const std::string text = fmt::format("{}.000", value);
+  if (value == 0 || value >= 1000 || source.end.column - source.begin.column != text.size())
+    return {};
+  return MakeError(StatusCode::kInvalidArgument, "{0}:{1}: {2} is ambiguous; write {3} or {3}000",
+                   path.string(), source.begin.line, text, value);
+}
+
 std::string FormatToml(const toml::table& table) {
   std::ostringstream stream;
   stream << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';

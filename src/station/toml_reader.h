@@ -21,6 +21,10 @@ Status CheckTomlLimits(std::string_view text, const std::filesystem::path& path)
 // `path` only names the text in errors.
 Result<toml::table> ParseToml(std::string_view text, const std::filesystem::path& path);
 Result<toml::table> ReadTomlFile(const std::filesystem::path& path);
+// Refuses a number such as 172.000, which its writer may have meant as 172000. `node` must be the
+// result of ParseToml for `path`, or a part of it.
+Status CheckThousandsSeparators(const toml::node& node, const std::filesystem::path& path);
+
 std::string FormatToml(const toml::table& table);
 
 enum class Presence { kOptional, kRequired };
