@@ -3,5 +3,5 @@
 - **Found by.** The [promise check](../promise-check.md#the-checks-of-version-050), in the scenario `dark_station` with seed 208, at 6df61465.
 - **How it showed.** 0.7 s after its start, a coordinator of the peer answered `POST /v1/continuations` with 403, "from no coordinator of a peer station". It had accepted the same continuation before its restart.
 - **Cause.** A coordinator accepts keys as soon as it has read the store. `RegistryReplica` reports the peers only in its next tick, up to 0.5 s later, and until then `find_station_authority` knows no station.
-- **Open.** It was found after the release's code was final, and changes no token. The project's clients treat every error of a continuation as transient. The route should answer 503 until the peers have been reported.
-- **Test.** `RegistryReplicaTest.KnownIssueARestartedCoordinatorAcceptsKeysBeforeItReportsItsPeers`.
+- **Fix.** The first call that finds the store readable makes the registry report its peers, and the route answers 503 before that.
+- **Test.** `RegistryReplicaTest.ARestartedCoordinatorReportsItsPeersBeforeItAcceptsKeys`.

@@ -4,6 +4,7 @@
 #include "api/continuation.h"
 #include "api/json_response.h"
 #include "api/route.h"
+#include "coordinator/registry/registry_replica.h"
 #include "sampling/token_sampler.h"
 
 namespace codedlm::api {
@@ -59,6 +60,8 @@ class ContinuationRoute {
   // Answers `call` unless it fails.
   Status SubmitContinuation(const RouteCall& call, Result<Continuation> parsed) {
     CODEDLM_ASSIGN_OR_RETURN(Continuation continuation, std::move(parsed));
+    if (context_.options.registry != nullptr)
+      CODEDLM_RETURN_IF_ERROR(context_.options.registry->CheckPeersKnown());
     CODEDLM_RETURN_IF_ERROR(VerifyContinuation(
         continuation, context_.options.find_station_authority(continuation.station_name)));
     const coordinator::SharedModel model = context_.options.models->GetCurrentModel();

@@ -46,10 +46,15 @@ Json ListPeers(const ApiContext& context, const net::HttpRequest& request) {
 }  // namespace
 
 void AddFleetRoutes(const ApiContext& context, std::vector<Route>& routes) {
-  routes.push_back({"GET", "/v1/peers", Access::kUser, [&](const RouteCall& call) {
-                      call.responder->SendResponse(
-                          MakeJsonResponse({{"peers", ListPeers(context, call.request)}}));
-                    }});
+  routes.push_back(
+      {"GET", "/v1/peers", Access::kUser, [&](const RouteCall& call) {
+         // A client would take an empty list for the removal of all peers.
+         auto* registry = context.options.registry;
+         const Status status = registry != nullptr ? registry->CheckPeersKnown() : Status();
+         call.responder->SendResponse(
+             status.IsOk() ? MakeJsonResponse({{"peers", ListPeers(context, call.request)}})
+                           : MakeErrorResponse(status));
+       }});
   routes.push_back({"GET", "/v1/fleet", Access::kUser, [&](const RouteCall& call) {
                       Json stations = Json::array();
                       for (const coordinator::FleetMember& member :

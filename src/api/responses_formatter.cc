@@ -3,15 +3,25 @@
 namespace codedlm::api {
 namespace {
 
+// LangChain parses a streamed answer only if the response names its format.
+Json FormatTextFormat(const answer::AnswerFormat& format) {
+  if (format.content_schema.empty()) return {{"type", "text"}};
+  const Result<Json> schema = ParseJsonObject(format.content_schema);
+  return {{"type", "json_schema"},
+          {"name", "answer"},
+          {"schema", schema.IsOk() ? *schema : Json::object()}};
+}
+
 // The record has the names of the offered functions, but not their definitions.
-Json FormatToolMembers(const coordinator::RequestRecord& record) {
+Json FormatRequestMembers(const coordinator::RequestRecord& record) {
   Result<answer::AnswerFormat> decoded =
       answer::DecodeAnswerFormat(record.spec.parameters.answer_format);
   const answer::AnswerFormat format = decoded.IsOk() ? *std::move(decoded) : answer::AnswerFormat();
   Json tools = Json::array();
   for (const auto& function : format.functions)
     tools.push_back({{"type", "function"}, {"name", function.name}});
-  return {{"tools", tools},
+  return {{"text", {{"format", FormatTextFormat(format)}}},
+          {"tools", tools},
           {"tool_choice", format.is_call_required ? "required" : "auto"},
           {"parallel_tool_calls", tools.empty() || format.allows_parallel_calls}};
 }
@@ -85,7 +95,7 @@ class ResponsesFormatter final : public DialectFormatter {
                      {"output", output_},
                      {"seed", record.spec.parameters.sampling.seed}};
     if (record.spec.is_background) response["service_tier"] = "flex";
-    response.update(FormatToolMembers(record));
+    response.update(FormatRequestMembers(record));
     return response;
   }
 

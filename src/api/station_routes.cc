@@ -66,7 +66,10 @@ Json FormatModel(const station::CoordinatorConfig& config, const coordinator::Se
       {"request_defaults", *request::MergeRequestDefaults(model.codec, config.request_defaults)},
       {"supports_chat", supports_chat},
       // Open WebUI reads this. Otherwise it adds thousands of tokens of its own tools to each chat.
-      {"info", {{"meta", {{"capabilities", {{"builtin_tools", has_tool_format}}}}}}}};
+      // A value of true would override its operator's setting.
+      {"info",
+       {{"meta",
+         {{"capabilities", has_tool_format ? Json::object() : Json{{"builtin_tools", false}}}}}}}};
 }
 
 // The result is null if the station has no model at all.

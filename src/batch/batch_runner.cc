@@ -82,6 +82,11 @@ Status BatchRunner::UpdateRuns(const coordinator::StationStatus& station) {
   const bool is_held = station.is_coordinator_drained || station.maintenance.is_drained ||
                        station.maintenance.is_switching_model;
   may_start_lines_ = station.pause_reason.empty();
+  // A peer station takes a line only while it is idle, so an outage would use up its attempts.
+  may_repeat_lines_ = std::ranges::any_of(station.coordinators, [](const auto& report) {
+    return !report.is_quarantined && (report.state == coordinator::CoordinatorState::kReady ||
+                                      report.state == coordinator::CoordinatorState::kImpaired);
+  });
   model_digest_ = station.maintenance.model_digest != coordinator::kNoModel
                       ? station.maintenance.model_digest
                       : station.coordinators[station.coordinator_id].model_digest;
@@ -211,7 +216,8 @@ void BatchRunner::StartLines() {
     Run& run = *next->second;
     if (run.waiting_lines.empty()) ReadChunk(run);
     if (run.is_reading) return;  // Another user would take all the room meanwhile.
-    if (run.waiting_lines.empty() || loop_.GetTime() < run.retry_time) {
+    if (run.waiting_lines.empty() || loop_.GetTime() < run.retry_time ||
+        (run.waiting_lines.front().attempt_index > 0 && !may_repeat_lines_)) {
       next_runs.erase(next);
       continue;
     }

@@ -88,6 +88,7 @@ class BatchRunner {
   RunnerServices services_;
   std::map<std::string, Run> runs_;  // By batch id.
   bool may_start_lines_ = false;
+  bool may_repeat_lines_ = false;
   Digest model_digest_{};  // The station's.
   std::set<std::string> pending_subjects_;
   Duration unsaved_clock_time_{};

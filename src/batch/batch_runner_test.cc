@@ -187,6 +187,19 @@ TEST_F(BatchRunnerTest, OutageBeyondTheRefusalTimeoutFailsNoLine) {
   ExpectAllResults(batch, 20);
 }
 
+TEST_F(BatchRunnerTest, OutageBesideAPeerThatTakesNoLineFailsNoLine) {
+  for (const auto& replica : replicas_) {
+    replica->generator->status.max_delegation_token_count = 1000;
+    replica->generator->status.free_delegation_slot_count = 1;
+  }
+  SetPauseReason("no devices");
+  const BatchValue batch = CreateBatch(5);
+  RunFor(65 * (BatchRunner::kMaxAttemptCount + 1));
+  EXPECT_EQ(GetLog(2).GetStationStatus().counters.refused_requests, 5);
+  SetPauseReason("");
+  ExpectAllResults(batch, 5);
+}
+
 TEST_F(BatchRunnerTest, SmallBatchOfAnotherUserDoesNotWaitForALargeOne) {
   const BatchValue large = CreateBatch(2000);
   WaitForResults(large, 1);

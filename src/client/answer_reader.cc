@@ -34,7 +34,7 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
        .retries_overload = true,
        .on_notice = listener.on_notice,
        .is_interrupted = [&] { return should_end_call(call); },
-       .peers = client.SelectOwnPeers(),
+       .list_peers = [&] { return client.SelectOwnPeers(); },
        .starts_at_peer = client.IsStationDark(),
        .on_peer_serving =
            [&](const PeerStation& peer, const std::string&) {
@@ -52,7 +52,14 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
   if (!is_acknowledged) return ConvertErrorResponse(response, call.GetRoute().GetUrl());
   const std::string request_id(net::GetHeader(response.headers, "x-request-id"));
   Status outcome;
+  auto discovery_time = std::chrono::steady_clock::now();
   const Status status = call.ReadStream([&](const StreamEvent& event) {
+    // A call can wait for hours, during which a peer may be removed. A failure keeps the list.
+    if (std::chrono::steady_clock::now() - discovery_time >= kDiscoveryPeriod &&
+        call.GetRoute().GetPeer() == nullptr) {
+      static_cast<void>(client.DiscoverStations());
+      discovery_time = std::chrono::steady_clock::now();
+    }
     if (event.is_comment) return listener.on_comment(event.data);
     if (event.data == kDoneEventData) return;
     const Json chunk = *ParseJsonObject(event.data);

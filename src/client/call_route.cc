@@ -4,6 +4,23 @@
 
 namespace codedlm::client {
 
+void CallRoute::UpdatePeers(std::vector<PeerStation> peers) {
+  const auto is_same_station = [](const PeerStation& left, const PeerStation& right) {
+    return left.name == right.name && std::ranges::is_permutation(left.urls, right.urls);
+  };
+  std::vector<PeerStation> kept_peers;
+  for (const PeerStation& known : peers_) {
+    if (std::erase_if(peers, std::bind_front(is_same_station, known)) > 0)
+      kept_peers.push_back(known);
+  }
+  if (is_at_peer_ && (kept_peers.empty() || !is_same_station(kept_peers.front(), peers_.front()))) {
+    is_at_peer_ = false;
+    peer_failure_count_ = 0;
+  }
+  peers_ = std::move(kept_peers);
+  std::ranges::move(peers, std::back_inserter(peers_));
+}
+
 void CallRoute::RecordSuccess() {
   peer_failure_count_ = 0;
   has_left_home_ = is_at_peer_;

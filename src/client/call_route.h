@@ -24,6 +24,8 @@ class CallRoute {
     return is_at_peer_ ? peers_.front().urls.front() : home_.GetCurrentUrl();
   }
 
+  // Makes `peers` the only other stations, in their order so far. A call at another goes home.
+  void UpdatePeers(std::vector<PeerStation> peers);
   // The current coordinator has served the call, so the others of its station are next.
   void RecordSuccess();
   void SelectNextCoordinator(bool is_home_dark);

@@ -31,6 +31,23 @@ TEST(CallRouteTest, LeavesOnlyADarkStationAndTriesItAgainAfterEachPeer) {
   EXPECT_THAT(fail_attempts(2, false), ElementsAre("h1", "h0"));
 }
 
+TEST(CallRouteTest, FollowsTheCurrentListOfPeers) {
+  StationClient home = *StationClient::Create({.urls = {"https://h0"}, .api_key = "key"});
+  const PeerStation first{"a", {MakeUrl("a0"), MakeUrl("a1")}};
+  const PeerStation second{"b", {MakeUrl("b0")}};
+  CallRoute route(home, {first}, /*starts_at_peer=*/true);
+  route.SelectNextCoordinator(/*is_home_dark=*/true);
+  route.UpdatePeers({second, first});
+  EXPECT_EQ(route.GetUrl().endpoint.host, "a1");
+  route.UpdatePeers({{"a", {MakeUrl("successor")}}, second});
+  EXPECT_EQ(route.GetUrl().endpoint.host, "h0");
+  route.SelectNextCoordinator(/*is_home_dark=*/true);
+  EXPECT_EQ(route.GetUrl().endpoint.host, "b0");
+  route.UpdatePeers({});
+  route.SelectNextCoordinator(/*is_home_dark=*/true);
+  EXPECT_EQ(route.GetUrl().endpoint.host, "h0");
+}
+
 TEST(PeerStationsTest, OnlyUrlsWhoseServerIsAuthenticatedAreKept) {
   const Json body =
       Json::parse(R"({"peers": [1, {"name": "plain", "urls": ["http://10.0.0.1", 5, "?"]},

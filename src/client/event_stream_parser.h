@@ -13,9 +13,10 @@ inline constexpr std::string_view kDoneEventData = "[DONE]";
 
 struct StreamEvent {
   bool is_comment = false;
-  std::string id;    // The stream's last id; empty for a comment.
-  std::string data;  // Or the comment's text.
-  std::string type;  // The field "event", if there is one.
+  std::string id;        // The stream's last id; empty for a comment.
+  std::string data;      // Or the comment's text.
+  std::string type;      // The field "event", if there is one.
+  bool is_last = false;  // Set by FailoverCall.
   bool operator==(const StreamEvent&) const = default;
 };
 

@@ -1,6 +1,8 @@
 #include "client/failover_call.h"
 
 #include <algorithm>
+#include <map>
+#include <mutex>
 #include <thread>
 #include <utility>
 
@@ -17,6 +19,7 @@ constexpr size_t kMaxResponseBytes = 64 << 20;
 constexpr auto kStreamSilenceTimeout = std::chrono::milliseconds(2500);
 // Within this time, a coordinator that runs has either acknowledged or refused a submission.
 constexpr auto kMaxAcknowledgementTime = std::chrono::seconds(15);
+constexpr auto kMaxProbeAge = std::chrono::milliseconds(500);
 constexpr auto kRetryDelay = std::chrono::milliseconds(200);
 constexpr auto kOverloadRetryDelay = std::chrono::seconds(1);
 // A station whose coordinators all fail for this long is dark. An election is shorter.
@@ -24,6 +27,27 @@ constexpr Duration kDarkTimeout = std::chrono::seconds(2);
 constexpr std::string_view kContinuationPrefix = "continuation ";
 
 Status MakeInterruptionError() { return {StatusCode::kConflict, "interrupted"}; }
+
+// All waiting calls of this process share one probe of each coordinator.
+bool ProbeCoordinator(const StationClient& client, const net::ServerUrl& url) {
+  struct Probe {
+    std::mutex mutex;
+    Clock::time_point end_time;
+    bool has_answered = false;
+  };
+  static std::mutex probes_mutex;
+  static std::map<std::string, Probe> probes;  // By URL.
+  const Clock::time_point start_time = Clock::now();
+  std::unique_lock probes_lock(probes_mutex);
+  Probe& probe = probes[net::FormatServerUrl(url)];
+  probes_lock.unlock();
+  const std::scoped_lock lock(probe.mutex);
+  if (probe.end_time < start_time - kMaxProbeAge) {
+    probe.has_answered = client.StartRawCall(url, {.path = "/healthz"}).IsOk();
+    probe.end_time = Clock::now();
+  }
+  return probe.has_answered;
+}
 
 bool HasFinishReason(const Json& chunk) {
   const Json& choices = GetMember(chunk, "choices");
@@ -43,7 +67,7 @@ FailoverCall::FailoverCall(StationClient& client, net::HttpRequest request, Fail
     : client_(client),
       request_(std::move(request)),
       options_(std::move(options)),
-      route_(client, std::move(options_.peers), options_.starts_at_peer) {
+      route_(client, options_.list_peers(), options_.starts_at_peer) {
   if (route_.HasPeers()) request_.headers["x-continuation"] = "1";
 }
 
@@ -65,6 +89,7 @@ Result<net::HttpResponse> FailoverCall::FetchResponse() {
 }
 
 Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
+  route_.UpdatePeers(options_.list_peers());
   Result<net::HttpResponse> response = SendRequest(request_);
   const bool needs_continuation =
       response.IsOk() && response->status == 404 && !continuation_.is_null();
@@ -73,10 +98,14 @@ Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
         SendRequest({"POST", "/v1/continuations", request_.headers, FormatJson(continuation_)});
   }
   const PeerStation* peer = route_.GetPeer();
-  if (peer == nullptr && !needs_continuation) return response;
+  const bool may_be_elsewhere = response.IsOk() && response->status == 404 && is_known_at_peer_;
+  if (peer == nullptr && !needs_continuation && !may_be_elsewhere) return response;
   if (!response.IsOk()) return Status(StatusCode::kUnavailable, response.GetStatus().GetMessage());
   const std::string id(net::GetHeader(response->headers, "x-request-id"));
-  if (peer != nullptr && !id.empty()) options_.on_peer_serving(*peer, id);
+  if (peer != nullptr && !id.empty()) {
+    is_known_at_peer_ = true;
+    options_.on_peer_serving(*peer, id);
+  }
   // Another station may know the key or the request, or have room. An invalid request is final.
   if (response->status == 200 || !id.empty() || (response->status == 400 && !is_acknowledged_))
     return response;
@@ -85,13 +114,13 @@ Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
 }
 
 Result<net::HttpResponse> FailoverCall::SendRequest(const net::HttpRequest& request) {
+  delivery_.reset();
   const net::ServerUrl url = route_.GetUrl();
   // A whole answer has no keep-alive comments, so another call shows that the coordinator runs.
   const Clock::time_point start_time = Clock::now();
   Duration waiting_time{};
   const auto should_keep_waiting = [&] {
-    if (options_.is_interrupted() || !client_.StartRawCall(url, {.path = "/healthz"}).IsOk())
-      return false;
+    if (options_.is_interrupted() || !ProbeCoordinator(client_, url)) return false;
     waiting_time = Clock::now() - start_time;
     return true;
   };
@@ -100,6 +129,8 @@ Result<net::HttpResponse> FailoverCall::SendRequest(const net::HttpRequest& requ
   // A coordinator that failed after a long wait was serving the call. One that refused it was not.
   if (!result.IsOk() && waiting_time > kMaxAcknowledgementTime) failure_count_ = 0;
   CODEDLM_ASSIGN_OR_RETURN(auto call, std::move(result));
+  if (options_.defers_delivery)
+    delivery_ = std::make_shared<net::DeferredDelivery>(call->GetSocket());
   net::HttpResponse response = call->GetResponse();
   // An error that names a request ends a call that the station had acknowledged.
   if (response.status == 503 && response.headers.contains("x-request-id")) failure_count_ = 0;
@@ -178,6 +209,7 @@ Status FailoverCall::ReadStream(const std::function<void(const StreamEvent&)>& o
   while (true) {
     Status status = ReadEvents(on_event);
     stream_.reset();
+    if (!status.IsOk()) delivery_.reset();
     if (status.GetCode() != StatusCode::kUnavailable || !PrepareRetry(status)) return status;
     CODEDLM_ASSIGN_OR_RETURN(const net::HttpResponse response, FetchResponse());
     if (!HasStream()) return ConvertErrorResponse(response, route_.GetUrl());
@@ -205,15 +237,16 @@ Status FailoverCall::ReadEvents(const std::function<void(const StreamEvent&)>& o
   std::vector<StreamEvent> held_events;
   while (!options_.is_interrupted()) {
     CODEDLM_ASSIGN_OR_RETURN(const std::string bytes, ReadStreamBytes());
-    CODEDLM_ASSIGN_OR_RETURN(const auto events, parser.ParseBytes(bytes));
-    for (const StreamEvent& event : events) {
+    CODEDLM_ASSIGN_OR_RETURN(auto events, parser.ParseBytes(bytes));
+    for (StreamEvent& event : events) {
       if (event.is_comment) {
         if (!UpdateContinuation(event.data)) on_event(event);
         continue;
       }
       CODEDLM_ASSIGN_OR_RETURN(const Json chunk,
                                ParseJsonObject(event.data == kDoneEventData ? "{}" : event.data));
-      if (IsLastEvent(event, chunk)) {
+      event.is_last = IsLastEvent(event, chunk);
+      if (event.is_last) {
         std::for_each(held_events.begin(), held_events.end(), on_event);
         on_event(event);
         return {};

@@ -8,6 +8,7 @@
 #include "client/call_route.h"
 #include "client/event_stream_parser.h"
 #include "client/station_client.h"
+#include "net/http/deferred_delivery.h"
 
 namespace codedlm::client {
 
@@ -20,9 +21,11 @@ struct FailoverOptions {
   std::function<void(std::string_view notice)> on_notice = [](std::string_view) {};
   // Polled at least every few seconds.
   std::function<bool()> is_interrupted;
-  // The stations to which the call may move, in this order. Each must accept the request's key.
-  std::vector<PeerStation> peers;
+  // Returns the stations to which the call may move now, in this order. Each must accept the
+  // request's key. It runs before each attempt.
+  std::function<std::vector<PeerStation>()> list_peers = [] { return std::vector<PeerStation>(); };
   bool starts_at_peer = false;
+  bool defers_delivery = false;  // See TakeDelivery.
   // Runs when a peer station has acknowledged or continued the request `id`.
   std::function<void(const PeerStation& peer, const std::string& id)> on_peer_serving =
       [](const PeerStation&, const std::string&) {};
@@ -45,6 +48,9 @@ class FailoverCall {
   // Gives `on_event` the stream's comments, and each event exactly once, through [DONE] or an
   // error event. Fails if the stream cannot be resumed.
   Status ReadStream(const std::function<void(const StreamEvent&)>& on_event);
+  // With `defers_delivery`, the station counts the last response as read only once the result
+  // confirms that. It is null without a response.
+  std::shared_ptr<net::DeferredDelivery> TakeDelivery() { return std::move(delivery_); }
 
  private:
   Result<net::HttpResponse> FetchResponseOnce();
@@ -64,9 +70,11 @@ class FailoverCall {
   FailoverOptions options_;
   CallRoute route_;
   std::unique_ptr<net::HttpCall> stream_;
+  std::shared_ptr<net::DeferredDelivery> delivery_;
   std::string unread_bytes_;  // Of `stream_`.
   Json continuation_;         // With which another station can continue the answer; null if none.
   bool is_acknowledged_ = false;
+  bool is_known_at_peer_ = false;
   bool may_be_committed_ = false;
   size_t failure_count_ = 0;  // Since a coordinator last served the call.
   std::chrono::steady_clock::time_point first_failure_time_;

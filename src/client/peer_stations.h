@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -9,6 +10,9 @@
 #include "net/http/http_client.h"
 
 namespace codedlm::client {
+
+// A running client asks its station for the peers this often.
+inline constexpr std::chrono::seconds kDiscoveryPeriod{10};
 
 // Another station that a client may turn to, as its own station has described it.
 struct PeerStation {

@@ -77,7 +77,7 @@ void FleetNode::ConnectStation(coordinator::RequestLog& log, coordinator::Health
     return load;
   });
   health.ConnectPeers(channels_.GetChannel(kPeerHealthChannel), links_.GetStationName(),
-                      links_.GetPeerNames());
+                      links_.GetPeerNames(), std::bind_front(&FleetNode::FindAuthority, this));
   if (!membership_.registry) return;
   registry_ = std::make_unique<coordinator::RegistryReplica>(
       *std::move(membership_.registry), links_.GetStationName(), loop_,
@@ -104,14 +104,16 @@ Status FleetNode::ConnectLibrary(const station::CoordinatorConfig& config,
   return {};
 }
 
+std::string FleetNode::FindAuthority(const std::string& name) {
+  const station::PeerStation* peer = links_.FindPeer(name);
+  const bool is_removed = registry_ && registry_->IsStationRemoved(name);
+  return peer == nullptr || is_removed ? std::string() : peer->coordinator_ca;
+}
+
 Status FleetNode::ExtendApiOptions(api::ApiOptions& options) {
   options.library = library_.get();
   options.registry = registry_.get();
-  options.find_station_authority = [this](const std::string& name) {
-    const station::PeerStation* peer = links_.FindPeer(name);
-    const bool is_removed = registry_ && registry_->IsStationRemoved(name);
-    return peer == nullptr || is_removed ? std::string() : peer->coordinator_ca;
-  };
+  options.find_station_authority = std::bind_front(&FleetNode::FindAuthority, this);
   if (options.config.keep_prompts_local) return {};
   const net::TlsCredentials& credentials = options.config.credentials;
   CODEDLM_ASSIGN_OR_RETURN(

@@ -38,6 +38,9 @@ class FleetNode {
   Status ExtendApiOptions(api::ApiOptions& options);
 
  private:
+  // Returns the coordinator CA of the present peer `name`, or an empty string.
+  std::string FindAuthority(const std::string& name);
+
   EventLoop& loop_;
   station::FleetMembership membership_;
   station::PeerStationLinks links_;

@@ -21,11 +21,24 @@ void RemoveConnectionHeaders(net::HttpHeaders& headers) {
 }
 
 // A station also accepts a final slash.
-bool IsSubmission(const net::HttpRequest& request) {
+bool HasPathSuffix(const net::HttpRequest& request,
+                   std::initializer_list<std::string_view> suffixes) {
   std::string_view path = request.path;
   if (path.ends_with('/')) path.remove_suffix(1);
-  return request.method == "POST" && (path.ends_with("/completions") ||
-                                      path.ends_with("/responses") || path.ends_with("/messages"));
+  return std::ranges::any_of(suffixes,
+                             [&](std::string_view suffix) { return path.ends_with(suffix); });
+}
+
+bool IsSubmission(const net::HttpRequest& request) {
+  return request.method == "POST" &&
+         HasPathSuffix(request, {"/completions", "/responses", "/messages"});
+}
+
+// Any station with the same model can answer these calls.
+bool NeedsNoState(const net::HttpRequest& request) {
+  return IsSubmission(request) ||
+         HasPathSuffix(request, {"/models", "/tokenize", "/count_tokens", "/input_tokens"}) ||
+         (request.method == "GET" && request.path.starts_with("/v1/models/"));
 }
 
 bool IsBatchCall(const net::HttpRequest& request) {
@@ -65,7 +78,8 @@ ProxyExchange::ProxyExchange(EventLoop& loop, client::StationClient client,
 }
 
 client::FailoverOptions ProxyExchange::MakeFailoverOptions(const net::HttpRequest& request) {
-  const bool waits_for_station = IsSubmission(request) || request.path.ends_with("/stream");
+  const bool needs_no_state = NeedsNoState(request);
+  const bool waits_for_station = needs_no_state || request.path.ends_with("/stream");
   client::FailoverOptions options{
       .retry_timeout =
           waits_for_station || IsBatchCall(request) ? options_.retry_timeout : Duration(),
@@ -74,6 +88,7 @@ client::FailoverOptions ProxyExchange::MakeFailoverOptions(const net::HttpReques
             spdlog::warn("{}", client::ReplaceControlCharacters(notice));
           },
       .is_interrupted = [this] { return flags_->is_interrupted.load(); },
+      .defers_delivery = true,
       .on_peer_serving =
           [this](const client::PeerStation& peer, const std::string& id) {
             spdlog::info("{}", client::ReplaceControlCharacters(
@@ -83,13 +98,15 @@ client::FailoverOptions ProxyExchange::MakeFailoverOptions(const net::HttpReques
             });
           }};
   // Every other call concerns the station itself.
-  const bool needs_no_state = IsSubmission(request) || request.path.ends_with("/models");
-  if (!needs_no_state && !waits_for_station && options_.peer_name.empty()) return options;
-  options.peers = client_.SelectPeers(api::GetBearerToken(request));
-  const auto serving_peer =
-      std::ranges::find(options.peers, options_.peer_name, &client::PeerStation::name);
-  const bool has_serving_peer = serving_peer != options.peers.end();
-  if (has_serving_peer) std::iter_swap(options.peers.begin(), serving_peer);
+  if (!waits_for_station && options_.peer_name.empty()) return options;
+  options.list_peers = [this, api_key = std::string(api::GetBearerToken(request))] {
+    std::vector<client::PeerStation> peers = options_.select_peers(api_key);
+    std::ranges::stable_partition(
+        peers, [this](const auto& peer) { return peer.name == options_.peer_name; });
+    return peers;
+  };
+  const bool has_serving_peer =
+      std::ranges::count(options.list_peers(), options_.peer_name, &client::PeerStation::name) > 0;
   options.starts_at_peer = has_serving_peer || (needs_no_state && client_.IsStationDark());
   return options;
 }
@@ -112,24 +129,38 @@ void ProxyExchange::ForwardRequest(net::HttpRequest request) {
                                                                  result.GetStatus().GetMessage()});
   RemoveConnectionHeaders(response.headers);
   if (!call.HasStream()) {
-    return loop_.PostTask(
-        [this, response = std::move(response)] { responder_->SendResponse(response); });
+    return loop_.PostTask([this, response = std::move(response), delivery = call.TakeDelivery()] {
+      ForwardDelivery(delivery);
+      responder_->SendResponse(response);
+    });
   }
   loop_.PostTask([this, response] {
     body_reservation_.reset();
     responder_->StartStream(response);
   });
   has_started_stream_ = true;
-  const Status status =
-      call.ReadStream([this](const client::StreamEvent& event) { WriteEvent(event); });
+  client::StreamEvent last_event;
+  const Status status = call.ReadStream([&](const client::StreamEvent& event) {
+    event.is_last ? static_cast<void>(last_event = event) : WriteEvent(event);
+  });
   if (!status.IsOk()) {
-    WriteEvent({.data = FormatJson(api::FormatErrorEvent(
-                    {503, "stream_lost",
-                     "the answer is incomplete, because the proxy cannot resume it: " +
-                         status.GetMessage()})),
-                .type = "error"});
+    call.TakeDelivery();
+    last_event = {.data = FormatJson(api::FormatErrorEvent(
+                      {503, "stream_lost",
+                       "the answer is incomplete, because the proxy cannot resume it: " +
+                           status.GetMessage()})),
+                  .type = "error"};
   }
-  loop_.PostTask([this] { responder_->FinishStream(); });
+  // A client may close its connection as soon as it has the last event.
+  loop_.PostTask([this, bytes = FormatEvent(last_event), delivery = call.TakeDelivery()] {
+    ForwardDelivery(delivery);
+    responder_->WriteStream(bytes);
+    responder_->FinishStream();
+  });
+}
+
+void ProxyExchange::ForwardDelivery(const std::shared_ptr<net::DeferredDelivery>& delivery) {
+  if (delivery) responder_->SetDeliveryCallback([delivery] { delivery->ConfirmDelivery(); });
 }
 
 void ProxyExchange::ReportException(const std::exception& error) {

@@ -14,6 +14,8 @@ struct ExchangeOptions {
   Duration retry_timeout{};
   // The peer station that has served the request which the path names; empty if none has.
   std::string peer_name;
+  // As StationClient::SelectPeers, from the latest discovery. Any thread may call it.
+  std::function<std::vector<client::PeerStation>(std::string_view api_key)> select_peers;
   // These two run on the loop. The first is as in FailoverOptions, with the peer's name.
   std::function<void(const std::string& peer_name, const std::string& id)> on_peer_serving;
   // Gets the client as the call left it, and may destroy the exchange.
@@ -43,6 +45,8 @@ class ProxyExchange {
   void ForwardRequest(net::HttpRequest request);
   void ReportException(const std::exception& error);
   void WriteEvent(const client::StreamEvent& event);
+  // Runs on the loop, before the response ends.
+  void ForwardDelivery(const std::shared_ptr<net::DeferredDelivery>& delivery);
 
   EventLoop& loop_;
   client::StationClient client_;

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <deque>
+#include <mutex>
 
 #include "api/json_response.h"
 #include "api/route.h"
@@ -19,7 +20,6 @@ namespace {
 constexpr size_t kMaxExchangeCount = 256;
 // A call and its health probe each have a socket, and an event loop with three descriptors.
 constexpr size_t kExchangeDescriptorCount = 8;
-constexpr auto kDiscoveryPeriod = std::chrono::seconds(10);
 constexpr size_t kMaxMovedRequestCount = 10000;
 
 // The HTTP server takes half of the descriptors.
@@ -44,7 +44,10 @@ bool HasFreeAddressSpace() {
 class ProxyHandler final : public net::HttpHandler {
  public:
   ProxyHandler(EventLoop& loop, client::StationClient client, Duration retry_timeout)
-      : loop_(loop), client_(std::move(client)), retry_timeout_(retry_timeout) {
+      : loop_(loop),
+        client_(std::move(client)),
+        discovered_client_(client_),
+        retry_timeout_(retry_timeout) {
     ScheduleDiscovery();
   }
 
@@ -68,6 +71,7 @@ class ProxyHandler final : public net::HttpHandler {
     try {
       ExchangeOptions options{
           retry_timeout_, FindPeerName(request.path),
+          std::bind_front(&ProxyHandler::SelectPeers, this),
           std::bind_front(&ProxyHandler::RecordPeer, this, client_.IsStationDark())};
       options.on_finished =
           [this, id, first_url = client_.GetCurrentUrl()](const client::StationClient& client) {
@@ -94,6 +98,11 @@ class ProxyHandler final : public net::HttpHandler {
   }
 
  private:
+  std::vector<client::PeerStation> SelectPeers(std::string_view api_key) {
+    const std::scoped_lock lock(discovery_mutex_);
+    return discovered_client_.SelectPeers(api_key);
+  }
+
   std::string FindPeerName(std::string_view path) const {
     constexpr std::string_view kPrefix = "/v1/requests/";
     if (!path.starts_with(kPrefix)) return "";
@@ -115,13 +124,15 @@ class ProxyHandler final : public net::HttpHandler {
   }
 
   void ScheduleDiscovery() {
-    loop_.ScheduleTask(kDiscoveryPeriod, [this] {
+    loop_.ScheduleTask(client::kDiscoveryPeriod, [this] {
       const auto client = std::make_shared<client::StationClient>(client_);
       loop_.RunInBackground(
-          [client] {
+          [this, client] {
             if (const Status status = client->DiscoverStations(); !status.IsOk()) {
               spdlog::warn("cannot update the coordinators' addresses: {}", status.GetMessage());
             }
+            const std::scoped_lock lock(discovery_mutex_);
+            discovered_client_ = *client;
           },
           [this, client] {
             client_ = *client;
@@ -132,6 +143,8 @@ class ProxyHandler final : public net::HttpHandler {
 
   EventLoop& loop_;
   client::StationClient client_;
+  std::mutex discovery_mutex_;
+  client::StationClient discovered_client_;  // For the threads of open calls.
   Duration retry_timeout_;
   std::map<uint64_t, ProxyExchange> exchanges_;
   uint64_t next_exchange_id_ = 0;
@@ -146,8 +159,12 @@ Status RunProxy(client::StationClient client, const ProxyOptions& options) {
   CODEDLM_RETURN_IF_ERROR(client.DiscoverStations());
   net::AsioEventLoop loop;
   ProxyHandler handler(loop, std::move(client), options.retry_timeout);
+  // Each connection can also keep one to the station, until its client has read the response.
+  net::HttpServerOptions server_options{.endpoint = options.endpoint};
+  server_options.limits.max_connection_count =
+      std::min(server_options.limits.max_connection_count, net::RaiseOpenFileLimit() / 2);
   CODEDLM_ASSIGN_OR_RETURN(const auto server,
-                           net::HttpServer::Start(loop, {.endpoint = options.endpoint}, handler));
+                           net::HttpServer::Start(loop, std::move(server_options), handler));
   loop.StopOnTerminationSignals();
   options.on_listening(net::FormatServerUrl({false, {options.endpoint.host, server->GetPort()}}));
   loop.RunLoop();

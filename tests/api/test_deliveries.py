@@ -1,6 +1,8 @@
 """A finished request is unread, and so kept for its whole retention, until its user receives it."""
 
+import json
 import signal
+import socket
 from dataclasses import replace
 
 import openai
@@ -57,6 +59,28 @@ def test_usual_clients_leave_no_answer_unread(shared_station):
     credentials = ["--url", replica.url, "--api-key", replica.api_key]
     run_command(get_binary_path(), "ask", *credentials, "--max-tokens", 20, "When to sow?")
     wait_until_all_are_read(replica, 5)
+
+
+def test_answer_that_only_the_proxy_has_received_is_unread(shared_station):
+    replica = create_user(shared_station, "cleo")
+    with start_proxy(replica) as client:
+        proxy = replace(replica, url=f"http://{client.base_url.host}:{client.base_url.port}")
+        for is_streamed in (False, True):
+            body = json.dumps(make_request(stream=is_streamed))
+            with socket.create_connection((client.base_url.host, client.base_url.port)) as reader:
+                reader.sendall(
+                    f"POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer {replica.api_key}\r\n"
+                    f"Content-Length: {len(body)}\r\n\r\n{body}".encode()
+                )
+                wait_until(
+                    lambda reader=reader: (
+                        b'"finish_reason":"length"' in reader.recv(1 << 20, socket.MSG_PEEK)
+                    ),
+                    "the proxy has forwarded the answer",
+                )
+        read_id = proxy.fetch_json("/v1/completions", "POST", make_request())["id"]
+    wait_until(lambda: not list_requests(replica)[read_id]["is_unread"], "the last one is read")
+    assert sum(entry["is_unread"] for entry in list_requests(replica).values()) == 2
 
 
 def test_abandoned_answer_is_unread_until_its_user_reads_or_deletes_it(shared_station):

@@ -13,6 +13,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import pairwise
 from pathlib import Path
 from threading import Event, Semaphore, Thread
 
@@ -119,6 +120,27 @@ def check_open_request_limit(cleanups, descriptor_count, expected_count):
             may_respond.set()
     assert Counter(call.result() for call in calls) == {200: expected_count, 429: 64}
     assert proxy.poll() is None
+
+
+@pytest.mark.parametrize("path", ["/tokenize", "/v1/messages/count_tokens"])
+def test_token_count_is_retried(cleanups, path):
+    statuses = iter([503, 503, 200])
+    _, url = start_proxy_process(cleanups, start_coordinator(cleanups, lambda _: next(statuses)))
+    assert send_call(url, path=path) == 200
+
+
+def test_upload_may_take_longer_than_the_timeout_of_one_step(cleanups, monkeypatch):
+    def read_slowly(handler):
+        """Emulates a link of about 7 Mbit/s."""
+        remaining_size = int(handler.headers["Content-Length"])
+        while remaining_size > 0 and (block := handler.rfile.read(min(remaining_size, 50_000))):
+            remaining_size -= len(block)
+            time.sleep(0.06)
+        handler.send_status(200)
+
+    monkeypatch.setattr(CoordinatorHandler, "do_POST", read_slowly)
+    _, url = start_proxy_process(cleanups, start_coordinator(cleanups, None), "--retry-seconds=0")
+    assert send_call(url, path="/v1/files", body=b" " * (8 << 20)) == 200
 
 
 def test_low_descriptor_limit_lowers_the_number_of_open_requests(cleanups):
@@ -418,3 +440,49 @@ def test_call_is_sent_again_if_its_connection_dies_without_a_reset():
     program = f"import {__name__}; {__name__}.call_over_a_connection_that_dies()"
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
     subprocess.run(["unshare", "--net", sys.executable, "-c", program], env=environment, check=True)
+
+
+def test_home_station_does_not_end_a_stream_that_only_a_peer_knows(cleanups, monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    peer_statuses = iter([503, 200])
+
+    def send_events(handler, status, events):
+        handler.request_id, handler.is_stream = "1" if status == 200 else None, True
+        handler.response_body = events
+        return status
+
+    def handle_get(handler):
+        if handler.path == "/v1/peers":
+            peer = {"name": "south", "urls": [peer_url], "accepts_key": True}
+            handler.response_body = json.dumps({"peers": [peer]}).encode()
+        if not handler.path.endswith("/stream"):
+            return handler.send_status(200)
+        if not peer_url.endswith(f":{handler.server.server_port}"):
+            return handler.send_status(404)
+        return handler.send_status(send_events(handler, next(peer_statuses), b"data: [DONE]\n\n"))
+
+    monkeypatch.setattr(CoordinatorHandler, "do_GET", handle_get)
+    peer_url = start_coordinator(
+        cleanups, lambda call: send_events(call, 200, b"id: 1\ndata: {}\n\n")
+    )
+    _, url = start_proxy_process(cleanups, start_coordinator(cleanups, lambda _: 503))
+    with ApiClient(url, "k").send_request("POST", "/v1/completions", {"stream": True}) as response:
+        assert response.read().endswith(b"data: [DONE]\n\n")
+
+
+def test_waiting_calls_share_their_probes(cleanups, monkeypatch):
+    probe_times, is_released = [], Event()
+
+    def handle_get(handler):
+        if handler.path == "/healthz":
+            probe_times.append(time.monotonic())
+        if len(probe_times) == 5:
+            is_released.set()
+        handler.send_status(200)
+
+    monkeypatch.setattr(CoordinatorHandler, "do_GET", handle_get)
+    coordinator_url = start_coordinator(cleanups, lambda _: is_released.wait(TIMEOUT_S) and 200)
+    _, url = start_proxy_process(cleanups, coordinator_url)
+    with ThreadPoolExecutor(20) as pool:
+        assert list(pool.map(send_call, [url] * 20)) == [200] * 20
+    assert min(later - earlier for earlier, later in pairwise(probe_times)) >= 0.5

@@ -13,12 +13,20 @@ from station_checks import run_module_station
 
 pytestmark = pytest.mark.xdist_group("route_limits")
 
+TOOL_TEMPLATE = (
+    "{{ tools | tojson }}{% for turn in messages %}{{ turn.content }}"
+    "{% for call in turn.tool_calls or [] %}<tool_call>{{ call.function | tojson }}</tool_call>"
+    "{% endfor %}{% endfor %}"
+)
+
 
 @pytest.fixture(scope="module")
 def station(tmp_path_factory):
     directory = tmp_path_factory.mktemp("models")
     config = {"num_hidden_layers": 1, "max_position_embeddings": 131072}
-    model = import_model(write_checkpoint(directory / "source", config), directory / "model")
+    source = write_checkpoint(directory / "source", config)
+    (source / "chat_template.jinja").write_text(TOOL_TEMPLATE)
+    model = import_model(source, directory / "model")
     yield from run_module_station(model, tmp_path_factory)
 
 
@@ -69,3 +77,8 @@ def test_deleted_files_limit_only_their_own_user(station):
         for _ in range(6):
             client.files.delete(client.files.create(**upload).id)
     assert connect_user(station.replicas[2], "other").files.create(**upload).bytes > 8_000_000
+
+
+def test_model_with_a_tool_format_leaves_the_built_in_tools_to_open_webui(station):
+    [model] = station.replicas[0].fetch_json("/v1/models")["data"]
+    assert model["info"]["meta"]["capabilities"] == {}

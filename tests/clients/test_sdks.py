@@ -102,6 +102,7 @@ def test_openai_sdk():
     assert (truncated.output_text, truncated.status) == ("No frost", "incomplete")
     parsed = responses.parse(model="any", input="Low#", text_format=Forecast)
     assert parsed.output_parsed == Forecast(low=-3)
+    assert (parsed.text.format.type, whole.text.format.type) == ("json_schema", "text")
 
     tools = [{"type": "function", "name": "get_rain", "parameters": SCHEMA}]
     with responses.stream(model="any", input="Rain!", tools=tools) as stream:

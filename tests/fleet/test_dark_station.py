@@ -1,9 +1,13 @@
 """Clients continue their answers at a peer station when their own has lost power."""
 
 import json
+import select
+import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
 
+import openai
 import pytest
 
 from api_support import call_api, compute_reference_tokens, start_proxy
@@ -219,6 +223,34 @@ def test_kept_prompts_and_removed_stations_have_no_continuation(tiny_model, tmp_
         continue_answer(east, continuations[0], 0)
         run_cooperative_command(directory, "cooperative", "remove", "west", "--yes")
         assert call_api(east, "POST", "/v1/continuations", continuations[1]).status == 403
+
+
+def test_open_call_does_not_move_to_a_peer_that_was_removed_meanwhile(
+    tiny_model, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    directory = tmp_path / "cooperative"
+    options_by_name = {
+        "east": ("--faulty-devices", "--coordinator-option", "min_local_job_count=8"),
+        "west": (),
+    }
+    with (
+        start_cooperative(tiny_model, directory, options_by_name) as ((east, west), key),
+        start_proxy(connect_member(east, key), "--retry-seconds=4") as client,
+    ):
+        east.set_device_fault(east.devices[0], "throttle", SLOW_DEVICE)
+        [peer_list_file] = (tmp_path / "cache/codedlm").iterdir()
+        body = {"messages": MESSAGES, "max_tokens": 1900, "extra_body": {"ignore_eos": True}}
+        stream = client.chat.completions.create(model="any", stream=True, **body)
+        run_cooperative_command(directory, "cooperative", "remove", "west", "--yes")
+        wait_until(lambda: not peer_list_file.exists(), "the proxy has learned of the removal")
+        cut_power(west)
+        west_url = urlsplit(west.replicas[0].url)
+        with socket.create_server((west_url.hostname, west_url.port)) as removed_station:
+            cut_power(east)
+            with pytest.raises(openai.APIError, match="cannot resume"):
+                list(stream)
+            assert select.select([removed_station], [], [], 0)[0] == []
 
 
 def test_dark_peer_with_another_model_is_not_listed(tiny_model, tmp_path):

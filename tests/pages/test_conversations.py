@@ -89,6 +89,60 @@ def test_two_tabs_keep_each_others_turns(page, replica):
     expect(page.locator(".answer-text")).to_have_text(["one", "two", "three"])
 
 
+def open_blocked_tab(page, replica):
+    """Returns a second tab, once `page` shows a dialog in the middle of an answer."""
+    dialogs = []
+    page.on("dialog", lambda dialog: dialogs.append(dialog))
+    fix_answer_length(page, 200)
+    ask_question(page, "first")
+    wait_for_text(page)
+    other_page = page.context.new_page()
+    page.evaluate("setTimeout(() => document.getElementById('sign-out').click())")
+    wait_until(lambda: other_page.evaluate("true") and dialogs, "the dialog is shown")
+    open_page(other_page, replica)
+    wait_for_outcome(other_page)
+    return other_page, dialogs[0]
+
+
+def test_blocked_tab_overwrites_no_later_turn(page, replica):
+    other_page, dialog = open_blocked_tab(page, replica)
+    fix_answer_length(other_page, 4)
+    complete_turn(other_page, "second")
+    other_page.close()
+    dialog.dismiss()
+    questions = page.locator(".question > .question-text")
+    expect(questions).to_have_text(["first", "second"])
+    page.reload()
+    expect(questions).to_have_text(["first", "second"])
+
+
+def test_blocked_tab_restores_no_deleted_chat(page, replica):
+    other_page, dialog = open_blocked_tab(page, replica)
+    other_page.on("dialog", lambda confirmation: confirmation.accept())
+    for name in ("Chats", "Delete"):
+        click_button(other_page, name)
+    expect(other_page.locator("#no-chats")).to_be_visible()
+    other_page.close()
+    dialog.dismiss()
+    expect(page.locator("#welcome")).to_be_visible()
+    assert "first" not in page.evaluate("JSON.stringify(localStorage)")
+
+
+def test_sign_out_deletes_the_receipts(page, replica):
+    fix_answer_length(page, 4)
+    request_id = ask_question(page, "private").headers["x-request-id"]
+    expect(page.get_by_role("button", name="Receipt")).to_be_visible()
+    load_receipt = """async (id) => {
+        const url = new URL("receipt_store.js", document.querySelector("script[type=module]").src);
+        return (await import(url)).loadReceipt(id);
+    }"""
+    assert "private" in page.evaluate(load_receipt, request_id)
+    page.on("dialog", lambda dialog: dialog.accept())
+    click_button(page, "Sign out")
+    expect(page.get_by_role("heading", name="Sign in")).to_be_visible()
+    assert page.evaluate(load_receipt, request_id) is None
+
+
 def test_export_identifies_each_request_and_the_reference_replays_it(page, replica, page_model):
     fix_answer_length(page, 20)
     complete_turn(page, "Hello")

@@ -1,9 +1,23 @@
 """The chat page continues at a peer station when its own has lost power."""
 
-from page_support import ask_question, fix_answer_length, open_page, wait_for_outcome, wait_for_text
+from page_support import (
+    ask_question,
+    download_json,
+    fix_answer_length,
+    open_page,
+    wait_for_outcome,
+    wait_for_text,
+)
 from playwright.sync_api import expect
 
-from cooperative_support import connect_member, cut_power, restore_power, start_cooperative
+from cooperative_support import (
+    connect_member,
+    cut_power,
+    restore_power,
+    run_cooperative_command,
+    start_cooperative,
+    wait_for_peers,
+)
 from load_tool.processes import wait_until
 
 # An answer takes at least 6 s at the home station.
@@ -13,7 +27,7 @@ SLOW_DEVICE = {"stall_probability": 1, "stall_min_ms": 3, "stall_max_ms": 3}
 def test_answer_and_next_question_move_to_a_peer(page, tiny_model, tmp_path):
     options_by_name = {"north": ("--faulty-devices",), "south": ()}
     with start_cooperative(tiny_model, tmp_path / "cooperative", options_by_name) as started:
-        (north, _), key = started
+        (north, south), key = started
         north.set_device_fault(north.devices[0], "throttle", SLOW_DEVICE)
         home = connect_member(north, key)
         fix_answer_length(page, 120)
@@ -31,3 +45,18 @@ def test_answer_and_next_question_move_to_a_peer(page, tiny_model, tmp_path):
         restore_power(north)
         wait_until(lambda: home.fetch_json(path)["state"] == "completed", "the home copy is done")
         assert home.fetch_json(path)["text"] == text
+
+        # The export asks each request's station for its record, but only a listed peer.
+        urls = []
+        page.on("request", lambda request: urls.append(request.url))
+        wait_for_peers([north, south])
+        page.reload()
+        download_json(page, "Export")
+        assert any(url.startswith(south.replicas[0].url) for url in urls)
+        page.goto("about:blank")
+        run_cooperative_command(tmp_path / "cooperative", "cooperative", "remove", "south", "--yes")
+        wait_until(lambda: home.fetch_json("/v1/peers")["peers"] == [], "south is not listed")
+        urls.clear()
+        open_page(page, home)
+        assert len(download_json(page, "Export")["turns"]) == 2
+        assert not any(url.startswith(south.replicas[0].url) for url in urls)

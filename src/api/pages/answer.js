@@ -124,6 +124,7 @@ async function readFromCurrentCoordinator(client, route, conversation, onChange)
   const request = turn.requests.at(-1);
   request.sampling ??= await fetchSampling(route);
   if (turn.library === null) turn.library = await searchLibrary(route, turn.question);
+  if (!request.id) onChange(); // After a reload, the idempotency key must get the same body.
   const controller = new AbortController();
   const startTimer = (milliseconds) => setTimeout(() => controller.abort(new Error("no response")), milliseconds);
   let timer = startTimer(REQUEST_TIMEOUT_MS);

@@ -48,8 +48,8 @@ async function pollRequest(client, turn, request) {
     if (request.audit === "pending") await updateAudit(client, request);
     return Boolean(request.correctionId) && (await updateCorrection(client, turn, request));
   } catch (error) {
-    // The station no longer has the request. After any other error, the next poll tries again.
-    if (error instanceof ApiError && error.status !== 401) {
+    // The station no longer has the request, or has no receipt. After any other error, the next poll tries again.
+    if (error instanceof ApiError && [404, 409, 410].includes(error.status)) {
       if (request.audit === "pending") request.audit = "skipped";
       delete request.correctionId;
     }

@@ -1,7 +1,7 @@
 import {readAnswer} from "./answer.js";
 import {AttachmentPicker} from "./attachment_picker.js";
 import {followAudits} from "./audit.js";
-import {sleep, tryStoreItem} from "./client.js";
+import {PEER_UPDATE_PERIOD_MS, sleep, tryStoreItem} from "./client.js";
 import {addTurn, continueLastTurn, createConversation, getOpenTurn, retryLastTurn} from "./conversation.js";
 import {exportConversation} from "./conversation_export.js";
 import {ConversationStore} from "./conversation_store.js";
@@ -15,7 +15,7 @@ const SHOWN_ID_ITEM = "codedlm.shown-conversation";
 const HAS_LIBRARY_ITEM = "codedlm.has-library";
 const SCROLL_MARGIN_PX = 8;
 const MAX_TITLE_LENGTH = 80;
-const PEER_UPDATE_PERIOD_MS = 60_000;
+const LIBRARY_UPDATE_PERIOD_MS = 60_000;
 
 translateDocument();
 const client = await signIn();
@@ -103,7 +103,7 @@ function showConversation(conversation = createConversation()) {
 function readAudits(conversation) {
   const isCurrent = () => store.findConversation(conversation.id) === conversation;
   followAudits(client, conversation, isCurrent, (isCorrected) => {
-    isCorrected ? store.saveRevision(conversation) : store.saveProgress(conversation);
+    isCorrected ? store.saveCorrection(conversation) : store.saveProgress(conversation);
     if (conversation === shownConversation) turnViews.forEach((view) => view.renderTurn(view === turnViews.at(-1)));
   });
 }
@@ -193,7 +193,7 @@ async function discoverStation() {
       await Promise.all([client.updatePeers(), updateLibraryOption()]);
       getElement("model").textContent = translate`Model: ${model.name}`;
       getElement("notice").textContent = notice;
-      setInterval(() => client.updatePeers().then(updateLibraryOption), PEER_UPDATE_PERIOD_MS);
+      setInterval(updateLibraryOption, LIBRARY_UPDATE_PERIOD_MS);
       return;
     } catch (error) {
       getElement("model").textContent = translate`The station is unreachable (${error.message})`;
@@ -234,6 +234,7 @@ resizeObserver.observe(getElement("turns"));
 
 getElement("library-option").hidden = !hasLibrary;
 discoverStation();
+setInterval(() => client.updatePeers(), PEER_UPDATE_PERIOD_MS);
 const shownId = sessionStorage.getItem(SHOWN_ID_ITEM);
 showConversation(store.findConversation(shownId) ?? store.listConversations()[0]);
 store.listConversations().forEach(readOpenTurn);

@@ -5,6 +5,9 @@ export const REQUEST_TIMEOUT_MS = 5000;
 const ORIGINS_ITEM = "codedlm.coordinators";
 // The peer stations that accept member keys, as the station last listed them.
 const PEERS_ITEM = "codedlm.peers";
+export const PEER_UPDATE_PERIOD_MS = 10_000;
+// An update that gets no answer takes one timeout for each coordinator.
+const MAX_PEER_LIST_AGE_MS = 30_000;
 const MEMBER_KEY_PREFIX = "cdlm-coop1-";
 
 function isPlainLoopback({protocol, hostname}) {
@@ -25,11 +28,16 @@ export class ApiError extends Error {
   }
 }
 
+// The station does not list the peer that a request was for, so nothing was sent.
+export class UnlistedPeerError extends Error {}
+
 export class StationClient {
   #apiKey;
   #onUnauthorized;
   #origins = [...new Set([...(localStorage.getItem(ORIGINS_ITEM)?.split(" ") ?? []), location.origin])];
   #originIndex = 0;
+  #peerUpdate; // While one is running.
+  #peerUpdateTime = 0; // Of the end of the last one, also if it failed.
   peers = []; // The other stations that accept the key.
 
   constructor(apiKey, onUnauthorized) {
@@ -58,6 +66,7 @@ export class StationClient {
 
   // Returns a successful response. Any error other than ApiError is worth retrying.
   async sendRequest(path, {method = "GET", headers, body, signal, origin = this.origin} = {}) {
+    if (!this.#origins.includes(origin)) await this.#checkPeer(origin);
     const response = await fetch(origin + path, {
       method,
       headers: {
@@ -74,6 +83,12 @@ export class StationClient {
     const isTransient = response.status === 429 || response.status === 503;
     if (isTransient) throw Object.assign(new Error(message), {status: response.status});
     throw new ApiError(response.status, message, code);
+  }
+
+  // A stored request names its peer, which may have been removed since.
+  async #checkPeer(origin) {
+    if (Math.abs(Date.now() - this.#peerUpdateTime) > MAX_PEER_LIST_AGE_MS) await this.updatePeers();
+    if (!this.peers.some(({urls}) => urls.includes(origin))) throw new UnlistedPeerError(`${origin} is not a peer station`);
   }
 
   // Tries each coordinator once.
@@ -119,8 +134,21 @@ export class StationClient {
     return status;
   }
 
-  // Keeps the known peers if the station does not answer, or has version 0.4.0.
-  async updatePeers() {
+  updatePeers() {
+    return (this.#peerUpdate ??= this.#fetchPeers().finally(() => {
+      this.#peerUpdate = undefined;
+      this.#peerUpdateTime = Date.now();
+    }));
+  }
+
+  // For a new key, which a peer from an earlier list must not get.
+  forgetPeers() {
+    this.peers = [];
+    localStorage.removeItem(PEERS_ITEM);
+  }
+
+  // Keeps the known peers if the station does not answer.
+  async #fetchPeers() {
     const body = await this.fetchJson("/v1/peers").catch(() => null);
     if (!body) return;
     const peers = body.peers

@@ -1,6 +1,6 @@
 // Saves a conversation as a JSON file, in the format that docs/guide/clients.md describes.
 
-import {ApiError} from "./client.js";
+import {ApiError, UnlistedPeerError} from "./client.js";
 import {createElement} from "./page.js";
 import {loadReceipt} from "./receipt_store.js";
 
@@ -11,7 +11,7 @@ async function fetchRecords(client, {turns}) {
     try {
       if (id) records.set(id, await client.fetchJson(`/v1/requests/${id}`, {origin: peerOrigin}));
     } catch (error) {
-      if (!(error instanceof ApiError)) break;
+      if (!(error instanceof ApiError || error instanceof UnlistedPeerError)) break;
     }
   }
   return records;

@@ -2,7 +2,7 @@
 
 import {tryStoreItem} from "./client.js";
 import {compareProgress, createRequest, getOpenTurn} from "./conversation.js";
-import {deleteReceipts} from "./receipt_store.js";
+import {deleteOtherReceipts, deleteReceipts} from "./receipt_store.js";
 
 const ITEM_PREFIX = "codedlm.conversation.v2.";
 const VERSION_1_ITEM = "codedlm.turns.v1";
@@ -20,24 +20,46 @@ function readItem(key) {
   return JSON.parse(localStorage.getItem(key));
 }
 
+// While both copies are open, each tab reads its own stream.
+function isSuperseded(copy, otherCopy) {
+  const areBothOpen = copy.revision === otherCopy.revision && getOpenTurn(copy) && getOpenTurn(otherCopy);
+  return !areBothOpen && compareProgress(otherCopy, copy) > 0;
+}
+
 export function hasStoredConversations() {
   return Object.keys(localStorage).some((key) => key.startsWith(ITEM_PREFIX) || key === VERSION_1_ITEM);
 }
 
+function listStoredKeys() {
+  return Object.keys(localStorage).filter((key) => key.startsWith(ITEM_PREFIX));
+}
+
+// A receipt has its whole prompt and answer, so none may outlive its chat.
+export function deleteOrphanedReceipts() {
+  const listRequestIds = (key) => readItem(key).turns.flatMap(({requests}) => requests.map(({id}) => id));
+  return deleteOtherReceipts(() => listStoredKeys().flatMap(listRequestIds));
+}
+
+// A tab's view of localStorage lags while the tab is blocked, and no lock is available without HTTPS, so a
+// tab can overwrite a later copy or restore a deleted one. The storage events, which every tab gets in
+// order, undo that.
 export class ConversationStore {
   #conversations = new Map();
   #unsavedIds = new Set();
+  #writtenTexts = new Map(); // What this tab has last written, by item.
   #onReplaced;
 
   // `onReplaced` gets the id of a conversation that another tab has changed or deleted.
   constructor(onReplaced) {
     this.#onReplaced = onReplaced;
-    for (const key of Object.keys(localStorage)) {
-      if (key.startsWith(ITEM_PREFIX)) this.#conversations.set(key.slice(ITEM_PREFIX.length), readItem(key));
-    }
+    for (const key of listStoredKeys()) this.#conversations.set(key.slice(ITEM_PREFIX.length), readItem(key));
     this.#migrateVersion1();
-    addEventListener("storage", ({key}) => {
-      if (key?.startsWith(ITEM_PREFIX)) this.#loadConversation(key.slice(ITEM_PREFIX.length));
+    addEventListener("storage", ({key, newValue}) => {
+      if (key === null) this.#removeOwnItems([...this.#writtenTexts.keys()]);
+      if (!key?.startsWith(ITEM_PREFIX)) return;
+      if (newValue === null) this.#removeOwnItems([key]);
+      this.#restoreFurthestCopy(key.slice(ITEM_PREFIX.length), JSON.parse(newValue));
+      this.#loadConversation(key.slice(ITEM_PREFIX.length));
     });
     // A page in the browser's back-forward cache gets no storage events.
     addEventListener("pageshow", () => {
@@ -76,6 +98,12 @@ export class ConversationStore {
     this.#writeConversation(conversation);
   }
 
+  // Saves a corrected answer. It yields to any later action of the user in another tab.
+  saveCorrection(conversation) {
+    ++conversation.revision;
+    this.saveProgress(conversation);
+  }
+
   // Saves an answer's progress, unless a tab has deleted the conversation or saved more of it.
   saveProgress(conversation) {
     const stored = readItem(ITEM_PREFIX + conversation.id);
@@ -98,20 +126,35 @@ export class ConversationStore {
     }
   }
 
-  // Takes the stored copy if it is further. While both copies are open, each tab reads its own stream.
+  // Another tab has deleted `keys`, possibly before this tab wrote them.
+  #removeOwnItems(keys) {
+    for (const key of keys) {
+      if (localStorage.getItem(key) === this.#writtenTexts.get(key)) localStorage.removeItem(key);
+      this.#writtenTexts.delete(key);
+    }
+  }
+
+  // `reported` is what another tab has written, or null.
+  #restoreFurthestCopy(id, reported) {
+    const stored = readItem(ITEM_PREFIX + id);
+    if (!stored || !reported) return;
+    const [furthest] = [reported, this.#conversations.get(id) ?? reported].sort(compareProgress).reverse();
+    if (isSuperseded(stored, furthest)) this.#writeConversation(furthest);
+  }
+
+  // Takes the stored copy if it is further.
   #loadConversation(id) {
     const stored = readItem(ITEM_PREFIX + id);
     const loaded = this.#conversations.get(id);
-    if (stored && loaded) {
-      const areBothOpen = stored.revision === loaded.revision && getOpenTurn(stored) && getOpenTurn(loaded);
-      if (areBothOpen || compareProgress(stored, loaded) <= 0) return;
-    }
+    if (stored && loaded && !isSuperseded(loaded, stored)) return;
     stored ? this.#conversations.set(id, stored) : this.#conversations.delete(id);
     this.#onReplaced(id);
   }
 
   #writeConversation(conversation) {
-    const isSaved = tryStoreItem(ITEM_PREFIX + conversation.id, JSON.stringify(conversation));
+    const [key, text] = [ITEM_PREFIX + conversation.id, JSON.stringify(conversation)];
+    const isSaved = tryStoreItem(key, text);
+    if (isSaved) this.#writtenTexts.set(key, text);
     isSaved ? this.#unsavedIds.delete(conversation.id) : this.#unsavedIds.add(conversation.id);
   }
 

@@ -1,7 +1,7 @@
 // What all pages share: element construction and signing in.
 
 import {StationClient, tryStoreItem} from "./client.js";
-import {hasStoredConversations} from "./conversation_store.js";
+import {deleteOrphanedReceipts, hasStoredConversations} from "./conversation_store.js";
 import {translate} from "./translator.js";
 
 const API_KEY_ITEM = "codedlm.api-key";
@@ -19,10 +19,15 @@ export function getElement(id) {
   return document.getElementById(id);
 }
 
-// Also deletes the conversations, which the next user of this browser must not see.
-function signOut() {
-  if (hasStoredConversations() && !confirm(translate`Sign out, and delete all chats from this browser?`)) return;
+async function clearStorage() {
   localStorage.clear();
+  await deleteOrphanedReceipts();
+}
+
+// Also deletes the conversations, which the next user of this browser must not see.
+async function signOut() {
+  if (hasStoredConversations() && !confirm(translate`Sign out, and delete all chats from this browser?`)) return;
+  await clearStorage();
   location.reload();
 }
 
@@ -96,17 +101,19 @@ export async function signIn() {
   // It needs HTTPS with a trusted certificate, or loopback. The page also works without it.
   navigator.serviceWorker?.register("/service_worker.js").catch(console.warn);
   addEventListener("hashchange", () => location.reload()); // A link was opened in this tab.
+  deleteOrphanedReceipts(); // A tab may have saved one while another deleted its chat.
   const linkedKey = new URLSearchParams(location.hash.slice(1)).get("key");
   if (linkedKey) history.replaceState(null, "", location.pathname);
   const storedKey = sessionStorage.getItem(SIGN_IN_ERROR_ITEM) ? null : localStorage.getItem(API_KEY_ITEM);
   const apiKey = linkedKey || storedKey || (await promptForKey());
   const client = new StationClient(apiKey, (message) => forgetRejectedKey(apiKey, message));
   const previousKey = localStorage.getItem(API_KEY_ITEM) ?? localStorage.getItem(REJECTED_KEY_ITEM);
+  if (apiKey !== previousKey) client.forgetPeers();
   // A mistyped key must neither replace the previous one nor put its conversations at risk.
   if (apiKey !== previousKey && (previousKey || hasStoredConversations())) {
     const error = await client.fetchStatus().then(() => null, (reason) => reason);
     if (error?.status === 401) await new Promise(() => {}); // The page is reloading.
-    if (hasStoredConversations() && (await promptForDeletion())) localStorage.clear();
+    if (hasStoredConversations() && (await promptForDeletion())) await clearStorage();
   }
   localStorage.removeItem(REJECTED_KEY_ITEM);
   // With a full storage, the next load asks for the key again.

@@ -28,6 +28,18 @@ export function loadReceipt(id) {
   return runTransaction("readonly", (store) => store.get(id));
 }
 
+// Deletes all receipts but those of the request ids that `listKeptIds` returns.
+export function deleteOtherReceipts(listKeptIds) {
+  return runTransaction("readwrite", (store) => {
+    const call = store.getAllKeys();
+    call.onsuccess = () => {
+      const keptIds = new Set(listKeptIds());
+      call.result.filter((id) => !keptIds.has(id)).forEach((id) => store.delete(id));
+    };
+    return call;
+  });
+}
+
 export function deleteReceipts(requests) {
   for (const {id, hasReceipt} of requests) {
     if (hasReceipt) runTransaction("readwrite", (store) => store.delete(id));

@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "base/digest.h"
+
 namespace codedlm::coordinator {
 namespace {
 
@@ -44,7 +46,9 @@ HealthExchange::HealthExchange(EventLoop& loop, Transport& coordinators, uint32_
 }
 
 void HealthExchange::ConnectPeers(Transport& peers, const std::string& station_name,
-                                  const std::vector<std::string>& peer_names) {
+                                  const std::vector<std::string>& peer_names,
+                                  AuthorityFinder find_authority) {
+  find_authority_ = std::move(find_authority);
   peers_ = &peers;
   station_name_ = &station_name;
   peer_names_ = &peer_names;
@@ -58,17 +62,22 @@ void HealthExchange::SendSummary() {
 void HealthExchange::HandlePeerSummary(uint32_t peer_index, proto::HealthSummary summary) {
   if (peer_index >= peer_names_->size()) return;
   summary.set_station_name((*peer_names_)[peer_index]);
+  summary.set_authority_digest(GetAuthorityDigest(summary.station_name()));
   SendSummaryFrames(coordinators_, coordinator_count_, summary);
   StoreSummary(kDirectSource, std::move(summary));
 }
 
 void HealthExchange::StoreSummary(uint32_t source, proto::HealthSummary summary) {
-  ReceivedSummary& entry = summaries_[summary.station_name()][source];
+  ReceivedSummary& entry = summaries_[{summary.station_name(), summary.authority_digest()}][source];
   entry = {std::move(summary), loop_.GetTime()};
 }
 
+std::string HealthExchange::GetAuthorityDigest(const std::string& name) const {
+  return std::string(ViewText(ComputeDigest(ViewBytes(find_authority_(name)))));
+}
+
 FleetMember HealthExchange::DescribePeer(const std::string& name) const {
-  const auto position = summaries_.find(name);
+  const auto position = summaries_.find({name, GetAuthorityDigest(name)});
   if (position == summaries_.end()) return {.name = name};
   const TimePoint time = loop_.GetTime();
   // A coordinator that is cut off from its store reports a pause, although the others may serve.

@@ -16,15 +16,18 @@ namespace codedlm::coordinator {
 class HealthExchange {
  public:
   using SummarySource = std::function<proto::HealthSummary()>;
+  // Returns the coordinator CA of the present peer `name`, or an empty string.
+  using AuthorityFinder = std::function<std::string(const std::string& name)>;
 
   // Becomes the handler of `coordinators`, the other coordinators of this station.
   HealthExchange(EventLoop& loop, Transport& coordinators, uint32_t coordinator_count,
                  SummarySource make_summary);
 
   // Becomes the handler of `peers`. `peer_names` has their names by index, and an empty name for an
-  // unused index. All three arguments must outlive the loop's last task, and the names may change.
+  // unused index. The first three arguments must outlive the loop's last task, and the names may
+  // change.
   void ConnectPeers(Transport& peers, const std::string& station_name,
-                    const std::vector<std::string>& peer_names);
+                    const std::vector<std::string>& peer_names, AuthorityFinder find_authority);
 
   // Returns this station and its peers, by name.
   std::vector<FleetMember> ListMembers() const;
@@ -48,6 +51,7 @@ class HealthExchange {
   void SendSummary();
   void HandlePeerSummary(uint32_t peer_index, proto::HealthSummary summary);
   void StoreSummary(uint32_t source, proto::HealthSummary summary);
+  std::string GetAuthorityDigest(const std::string& name) const;
   FleetMember DescribePeer(const std::string& name) const;
 
   EventLoop& loop_;
@@ -57,10 +61,12 @@ class HealthExchange {
   Transport* peers_ = nullptr;
   const std::string* station_name_ = nullptr;
   const std::vector<std::string>* peer_names_ = nullptr;
+  AuthorityFinder find_authority_;
   FrameHandler coordinator_handler_;
   FrameHandler peer_handler_;
-  // By station name, and then by the id of the forwarding coordinator, or kDirectSource.
-  std::map<std::string, std::map<uint32_t, ReceivedSummary>> summaries_;
+  // By the station's name and authority_digest, and then by the id of the forwarding coordinator,
+  // or kDirectSource.
+  std::map<std::pair<std::string, std::string>, std::map<uint32_t, ReceivedSummary>> summaries_;
   PeriodicTimer timer_;
 };
 

@@ -21,12 +21,14 @@ struct ExchangeNode {
         peers(network.CreateTransport(loop,
                                       {std::to_string(id), std::to_string(id), {station_index}})),
         exchange(loop, *coordinators, 3, [this] { return summary; }) {
-    exchange.ConnectPeers(*peers, station_name, peer_names);
+    exchange.ConnectPeers(*peers, station_name, peer_names,
+                          [this](const std::string&) { return peer_authority; });
   }
 
   testing::SimulatedLoop loop;
   std::vector<std::string> peer_names = {"north", "south"};
   std::string station_name;
+  std::string peer_authority = "first";
   proto::HealthSummary summary;
   std::unique_ptr<Transport> coordinators;
   std::unique_ptr<Transport> peers;
@@ -64,6 +66,16 @@ TEST_F(HealthExchangeTest, StationIsUnreachableOnlyWithoutAnyCoordinator) {
   const FleetMember south = ObserveSouth(seconds(15));
   EXPECT_FALSE(south.is_reachable);
   EXPECT_GT(south.silence_time, seconds(15));
+}
+
+TEST_F(HealthExchangeTest, SuccessorOfARemovedStationInheritsNoSummary) {
+  for (uint32_t node = 3; node < 6; ++node) nodes_[node].summary.set_url("https://removed");
+  EXPECT_EQ(ObserveSouth(seconds(6)).summary.url(), "https://removed");
+  // The other two coordinators have not learned of the removal, and forward further summaries.
+  nodes_[3].loop.PauseTasks();
+  nodes_[0].peer_authority = "second";
+  EXPECT_EQ(ObserveSouth(seconds(0)).summary.url(), "");
+  EXPECT_EQ(ObserveSouth(seconds(11)).summary.url(), "");
 }
 
 TEST_F(HealthExchangeTest, MajorityOverridesAnIsolatedCoordinator) {

@@ -41,7 +41,7 @@ RegistryReplica::RegistryReplica(cooperative::Registry initial, std::string stat
 
 std::optional<std::string> RegistryReplica::FindUser(std::string_view key) {
   std::optional<std::string> user = cooperative::VerifyMemberKey(registry_.GetPublicKey(), key);
-  if (!user || (!has_read_store_ && !log_.CheckStoreAccess().IsOk())) return std::nullopt;
+  if (!user || !CheckPeersKnown().IsOk()) return std::nullopt;
   const std::string_view name = cooperative::GetMemberName(*user);
   for (const std::string& prefix :
        {std::string(cooperative::kKeyRecordPrefix) + *user,
@@ -51,6 +51,20 @@ std::optional<std::string> RegistryReplica::FindUser(std::string_view key) {
     MergeStoredRecordsWithPrefix(prefix);
   }
   return IsStationRemoved() || registry_.IsKeyRevoked(*user) ? std::nullopt : user;
+}
+
+Status RegistryReplica::CheckPeersKnown() {
+  if (has_read_store_) return {};
+  CODEDLM_RETURN_IF_ERROR(log_.CheckStoreAccess());
+  has_read_store_ = true;
+  MergeStoredRecordsWithPrefix("");
+  ReportChanges();
+  return {};
+}
+
+void RegistryReplica::ReportChanges() {
+  if (std::exchange(reported_summary_, registry_.GetSummary()) != registry_.GetSummary())
+    on_changed_(registry_);
 }
 
 bool RegistryReplica::IsStationRemoved() {
@@ -99,10 +113,7 @@ void RegistryReplica::RunTick() {
     CancelRevokedRequests();
     CommitMissingRecords();
   }
-  if (has_read_store_ &&
-      std::exchange(reported_summary_, registry_.GetSummary()) != registry_.GetSummary()) {
-    on_changed_(registry_);
-  }
+  if (has_read_store_) ReportChanges();
   has_slow_peer_ = std::ranges::any_of(
       peers_, [](const auto& peer) { return !peer.second.pending_hashes.empty(); });
   RequestMissingBuckets(/*is_tick=*/true);

@@ -1,6 +1,5 @@
 #include "coordinator/registry/registry_replica.h"
 
-#include <gtest/gtest-spi.h>
 #include <openssl/evp.h>
 
 #include <deque>
@@ -127,6 +126,7 @@ TEST_F(RegistryReplicaTest, ARestartedCoordinatorReportsItsPeersOnlyAfterReading
   KillReplica(2);
   StartReplica(2);
   StartRegistry(2);
+  EXPECT_EQ(registries_[2]->CheckPeersKnown().GetCode(), StatusCode::kUnavailable);
   RunFor(5);
   EXPECT_EQ(reported_registries_.size(), 2);
   ASSERT_TRUE(RevokeKey(0, "station/south").IsOk());
@@ -141,7 +141,7 @@ TEST_F(RegistryReplicaTest, ARestartedCoordinatorReportsItsPeersOnlyAfterReading
 }
 
 // Until the peers are reported, a call with a valid key and a peer's continuation gets status 403.
-TEST_F(RegistryReplicaTest, KnownIssueARestartedCoordinatorAcceptsKeysBeforeItReportsItsPeers) {
+TEST_F(RegistryReplicaTest, ARestartedCoordinatorReportsItsPeersBeforeItAcceptsKeys) {
   RunFor(5);
   registries_[2].reset();
   transports_[2].reset();
@@ -151,8 +151,7 @@ TEST_F(RegistryReplicaTest, KnownIssueARestartedCoordinatorAcceptsKeysBeforeItRe
   StartRegistry(2);
   for (int step = 0; step < 10'000 && !registries_[2]->FindUser(key_); ++step) RunFor(0.001);
   ASSERT_EQ(registries_[2]->FindUser(key_), kUser);
-  const size_t report_count = reported_registries_.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report_count, 1), "report_count");
+  EXPECT_EQ(reported_registries_.size(), 1);
   RunFor(0.5);
   EXPECT_EQ(reported_registries_.size(), 1);
 }

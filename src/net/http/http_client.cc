@@ -1,10 +1,14 @@
 #include "net/http/http_client.h"
 
+#include <netinet/tcp.h>
+
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <charconv>
+#include <map>
+#include <mutex>
 #include <regex>
 
 #include "net/tcp_keep_alive.h"
@@ -19,7 +23,29 @@ namespace http = beast::http;
 
 constexpr size_t kMaxUrlSize = 300;
 constexpr size_t kReadBufferSize = 64 << 10;
+constexpr int kMaxUnsentBytes = 128 << 10;
 constexpr auto kWaitCheckPeriod = std::chrono::seconds(1);
+
+// Parsing the system's CAs takes far longer than a handshake, so calls share the result until
+// `ca_file` changes.
+Result<std::shared_ptr<SSL_CTX>> GetSharedClientContext(const std::filesystem::path& ca_file) {
+  struct Cache {
+    std::mutex mutex;
+    std::map<std::filesystem::path,
+             std::pair<std::filesystem::file_time_type, std::shared_ptr<SSL_CTX>>>
+        contexts;
+  };
+  static auto* const kCache = new Cache();  // OpenSSL's own cleanup at exit may come first.
+  std::error_code error;
+  const auto write_time = std::filesystem::last_write_time(ca_file, error);
+  const std::scoped_lock lock(kCache->mutex);
+  auto& [cached_time, context] = kCache->contexts[ca_file];
+  if (!context || cached_time != write_time) {
+    CODEDLM_ASSIGN_OR_RETURN(context, CreateHttpsClientContext(ca_file));
+    cached_time = write_time;
+  }
+  return context;
+}
 
 class Call final : public HttpCall {
  public:
@@ -38,13 +64,12 @@ class Call final : public HttpCall {
   }
 
   Status StartTls(const HttpClientOptions& options) {
-    if (options.tls_context) {
-      SSL_CTX_up_ref(options.tls_context.get());
-      tls_context_.emplace(options.tls_context.get());
-    } else {
-      CODEDLM_ASSIGN_OR_RETURN(TlsContext context, CreateHttpsClientContext(options.ca_file));
-      tls_context_.emplace(context.release());
+    std::shared_ptr<SSL_CTX> context = options.tls_context;
+    if (!context) {
+      CODEDLM_ASSIGN_OR_RETURN(context, GetSharedClientContext(options.ca_file));
     }
+    SSL_CTX_up_ref(context.get());
+    tls_context_.emplace(context.get());
     tls_stream_.emplace(tcp_stream_, *tls_context_);
     std::string host = url_.endpoint.host;
     if (!IsIpAddress(host)) {
@@ -84,9 +109,15 @@ class Call final : public HttpCall {
     message.body() = request.body;
     message.content_length(request.body.size());
     // Without a timeout, nothing else would end the wait on a connection that died silently.
-    if (should_keep_waiting) EnableKeepAlive(tcp_stream_.socket().native_handle(), timeout_);
-    CODEDLM_RETURN_IF_ERROR(RunStreamStep(
-        [&](auto& stream, auto handler) { http::async_write(stream, message, handler); }));
+    if (should_keep_waiting) EnableKeepAlive(GetSocket(), timeout_);
+    // With little buffered in the kernel, each step's timeout measures the progress of a slow link.
+    setsockopt(GetSocket(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes,
+               sizeof kMaxUnsentBytes);
+    for (http::request_serializer<http::string_body> serializer(message); !serializer.is_done();) {
+      CODEDLM_RETURN_IF_ERROR(RunStreamStep([&](auto& stream, auto handler) {
+        http::async_write_some(stream, serializer, handler);
+      }));
+    }
     CODEDLM_RETURN_IF_ERROR(RunStreamStep(
         [&](auto& stream, auto handler) {
           http::async_read_header(stream, input_, parser_, handler);
@@ -101,6 +132,7 @@ class Call final : public HttpCall {
   }
 
   const HttpResponse& GetResponse() const override { return response_; }
+  int GetSocket() override { return tcp_stream_.socket().native_handle(); }
   void SetTimeout(Duration timeout) override { timeout_ = timeout; }
 
   Result<std::string> ReadBodyPart() override {

@@ -26,7 +26,7 @@ std::string FormatServerUrl(const ServerUrl& url);
 
 struct HttpClientOptions {
   std::filesystem::path ca_file;                // Empty selects the system's CAs.
-  Duration timeout = std::chrono::seconds(10);  // For each step, such as connecting or one read.
+  Duration timeout = std::chrono::seconds(10);  // For each step, such as one write or one read.
   // If set, it replaces the timeout for the response's headers. It is called after each second
   // without them, and returns whether to go on.
   std::function<bool()> should_keep_waiting;
@@ -47,6 +47,7 @@ class HttpCall {
 
   // The status and headers; the body is empty.
   virtual const HttpResponse& GetResponse() const = 0;
+  virtual int GetSocket() = 0;  // It closes with this object.
   // Replaces HttpClientOptions::timeout for the further reads.
   virtual void SetTimeout(Duration timeout) = 0;
   // Returns the next bytes of the body as soon as there are any, or none at the body's end.

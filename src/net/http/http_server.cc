@@ -18,14 +18,6 @@ using Tcp = asio::ip::tcp;
 constexpr auto kLivenessCheckPeriod = std::chrono::milliseconds(500);
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(100);
 
-// Returns how many descriptors clients may use. The other half is for devices, peers and files.
-size_t RaiseOpenFileLimit() {
-  rlimit limit{};
-  CODEDLM_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
-  const rlimit raised_limit{.rlim_cur = limit.rlim_max, .rlim_max = limit.rlim_max};
-  return (setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? limit.rlim_max : limit.rlim_cur) / 2;
-}
-
 class Server final : public HttpServer {
  public:
   Server(AsioEventLoop& loop, HttpServerOptions options, HttpHandler& handler)
@@ -99,6 +91,13 @@ class Server final : public HttpServer {
 };
 
 }  // namespace
+
+size_t RaiseOpenFileLimit() {
+  rlimit limit{};
+  CODEDLM_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  const rlimit raised_limit{.rlim_cur = limit.rlim_max, .rlim_max = limit.rlim_max};
+  return (setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? limit.rlim_max : limit.rlim_cur) / 2;
+}
 
 Result<std::unique_ptr<HttpServer>> HttpServer::Start(AsioEventLoop& loop,
                                                       HttpServerOptions options,

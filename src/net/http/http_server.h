@@ -88,6 +88,9 @@ struct HttpServerOptions {
   HttpLimits limits;
 };
 
+// Returns how many descriptors clients may use. The other half is for devices, peers and files.
+size_t RaiseOpenFileLimit();
+
 // An HTTP/1.1 server on one event loop. Destroying it closes every connection.
 class HttpServer {
  public:
