@@ -1,6 +1,7 @@
 """Files, batches and the flex tier, through the OpenAI SDK."""
 
 import json
+import time
 
 import openai
 import pytest
@@ -90,6 +91,32 @@ def test_batch_survives_the_loss_of_a_coordinator_and_a_power_cut(launch_station
     answers = [line["response"]["body"]["choices"][0]["token_ids"] for line in lines]
     assert answers == compute_reference_answers(tiny_model, bodies)
     assert batch.usage.output_tokens == 3 * len(bodies)
+
+
+def test_cancelled_batch_cancels_the_lines_that_await_their_audits(shared_station):
+    client = connect_user(shared_station, "canceller")
+
+    def list_line_states():
+        # Questions in short intervals leave the station no idle time for audits.
+        time.sleep(0.5)
+        question = {"prompt": "a", "max_tokens": 1}
+        assert (
+            call_api(shared_station.replicas[0], "POST", "/v1/completions", question).status == 200
+        )
+        return [entry["state"] for entry in client.get("/requests", cast_to=object)["data"]]
+
+    list_line_states()
+    batch = create_batch(client, encode_lines([make_note(index) for index in range(300)]))
+    wait_until(
+        lambda: list_line_states().count("running") > 150,
+        "more lines are running than the owners can hold",
+    )
+    client.batches.cancel(batch.id)
+    wait_until(
+        lambda: not {"queued", "running"} & set(list_line_states()),
+        "no line is active",
+    )
+    assert list_line_states().count("cancelled") > 100
 
 
 def test_invalid_body_fails_only_its_line(shared_station):

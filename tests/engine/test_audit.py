@@ -73,6 +73,8 @@ def test_receipt_is_verified_offline(shared_station, receipt, tiny_model, other_
     other_ca_file = next(shared_station.directory.rglob("device-ca.pem"))
     result = run_verify(receipt, tiny_model, tmp_path, "--ca-file", other_ca_file)
     assert (result.returncode, "another station" in result.stderr) == (1, True)
+    options = ("--ca-file", ca_file, "--ca-file", other_ca_file)
+    assert run_verify(receipt, tiny_model, tmp_path, *options).returncode == 0
 
 
 def test_every_edit_of_a_receipt_is_rejected(receipt, tiny_model, tmp_path):

@@ -84,6 +84,11 @@ uint64_t MemoryPlan::GetSpareBytes(uint64_t metadata_bytes, uint64_t open_block_
   return SubtractSaturating(cache_bytes, used_bytes);
 }
 
+uint64_t MemoryPlan::GetReplayBytes(uint64_t token_count) const {
+  return session_bytes +
+         token_count / model::kBlockPositions * (block.value_bytes + block.trimmed_metadata_bytes);
+}
+
 LoadEstimate MemoryPlan::EstimateLoad(uint64_t session_count, uint64_t token_count) const {
   const uint64_t block_count = std::max(1U, CountReservedBlocks(token_count));
   const auto sum_blocks = [&](uint64_t BlockSizes::*size) {

@@ -62,6 +62,8 @@ struct MemoryPlan {
   uint64_t GetResidentBudget(uint64_t metadata_bytes, uint64_t open_block_count) const;
   // Returns that budget without resident_limit_bytes.
   uint64_t GetSpareBytes(uint64_t metadata_bytes, uint64_t open_block_count) const;
+  // Returns the memory of an audit's replay, whose blocks all stay on its coordinator.
+  uint64_t GetReplayBytes(uint64_t token_count) const;
   LoadEstimate EstimateLoad(uint64_t session_count, uint64_t token_count) const;
   // Returns the most tokens, prompt and answer together, that one request can have.
   uint64_t GetMaxSessionTokenCount() const;

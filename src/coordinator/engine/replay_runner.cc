@@ -75,19 +75,15 @@ void ReplayRunner::AddReplay(ReplayJob job) {
 bool ReplayRunner::FitsMemory(size_t token_count) const {
   // The metadata of an idle coordinator's unused blocks takes less than the last third.
   return token_count <= codec_.GetContextLength() &&
-         ComputeBytes(token_count) <= plan_.cache_bytes / 3 * 2;
-}
-
-uint64_t ReplayRunner::ComputeBytes(size_t token_count) const {
-  return plan_.session_bytes + token_count / model::kBlockPositions *
-                                   (plan_.block.value_bytes + plan_.block.trimmed_metadata_bytes);
+         plan_.GetReplayBytes(token_count) <= plan_.cache_bytes / 3 * 2;
 }
 
 uint32_t ReplayRunner::CountMemoryUnits() const {
   uint64_t bytes = 0;
   for (const Replay& replay : replays_) {
     if (replay.session)
-      bytes += ComputeBytes(replay.session->sequence->GetComputedCount() + kMaxReplayRowCount);
+      bytes +=
+          plan_.GetReplayBytes(replay.session->sequence->GetComputedCount() + kMaxReplayRowCount);
   }
   return bytes == 0 ? 0 : DivideRoundingUp(bytes, std::max<uint64_t>(plan_.session_bytes, 1));
 }
@@ -109,7 +105,7 @@ uint64_t ReplayRunner::SumSessionBytes(bool is_required) const {
   uint64_t bytes = 0;
   for (const Replay& replay : replays_) {
     if (replay.session && (replay.job.is_required || !is_required))
-      bytes += ComputeBytes(replay.CountTokens());
+      bytes += plan_.GetReplayBytes(replay.CountTokens());
   }
   return bytes;
 }
@@ -126,7 +122,7 @@ bool ReplayRunner::MayUseReserve(const Replay& replay) const {
 void ReplayRunner::AssignMemory(bool is_required) {
   uint64_t used_bytes = SumSessionBytes(is_required);
   for (auto replay = replays_.rbegin(); replay != replays_.rend(); ++replay) {
-    const uint64_t bytes = ComputeBytes(replay->CountTokens());
+    const uint64_t bytes = plan_.GetReplayBytes(replay->CountTokens());
     if (is_required && replay->job.is_required && replay->session &&
         used_bytes > std::max(bytes, plan_.cache_bytes / 2)) {
       replay->DropSession();
@@ -136,7 +132,7 @@ void ReplayRunner::AssignMemory(bool is_required) {
   bool has_waiting_replay = false;
   for (Replay& replay : replays_) {
     if (replay.job.is_required != is_required || !replay.is_tokenized || replay.session) continue;
-    const uint64_t total_bytes = used_bytes + ComputeBytes(replay.CountTokens());
+    const uint64_t total_bytes = used_bytes + plan_.GetReplayBytes(replay.CountTokens());
     if (used_bytes == 0 || (!has_waiting_replay && total_bytes <= plan_.cache_bytes / 3) ||
         (total_bytes <= plan_.cache_bytes / 2 && MayUseReserve(replay))) {
       CreateSession(replay);

@@ -46,7 +46,6 @@ class ReplayRunner {
 
   void AddReplay(ReplayJob job);
   bool FitsMemory(size_t token_count) const;
-  uint64_t ComputeBytes(size_t token_count) const;
   // Required replays disregard the memory of the others, which HandleTick frees.
   uint64_t SumSessionBytes(bool is_required) const;
   bool MayUseReserve(const Replay& replay) const;

@@ -151,10 +151,13 @@ bool Auditor::IsOwnAudit(const RequestEntry& entry, bool may_substitute) const {
   return std::ranges::count(ids, options_.coordinator_id) > 0;
 }
 
-// Background requests yield to questions together with their audits.
+// The audits of background requests wait for idle time, and so do those that need the memory of the
+// running answers.
 const RequestEntry* Auditor::FindDeferredAudit() const {
+  const std::optional<MemoryPlan>& plan = options_.capacity.plan;
   for (const auto& [order, entry] : mirror_.GetState().GetPendingAudits()) {
     if (loop_.GetTime() - entry->finish_time < options_.audit.max_deferral_time) break;
+    if (plan && plan->GetReplayBytes(CountTokens(*entry->record)) > plan->cache_bytes / 3) continue;
     if (!entry->IsWithheld() && IsOwnAudit(*entry, /*may_substitute=*/false)) return entry;
   }
   return nullptr;
@@ -203,12 +206,7 @@ void Auditor::UpdateReplays() {
   const RequestEntry* deferred = is_idle ? nullptr : FindDeferredAudit();
   ReplayUpdate update{.is_station_idle = is_idle || deferred != nullptr};
   const std::vector<const RequestEntry*> entries = SelectRequests(is_idle, deferred);
-  std::erase_if(replays_, [&](const auto& replay) {
-    const bool is_selected =
-        std::ranges::count(entries, mirror_.GetState().FindRequest(replay.first)) > 0;
-    if (!is_selected) update.stopped_ids.push_back(replay.first);
-    return !is_selected;
-  });
+  StopOtherReplays(entries, update);
   const bool is_due = time >= next_append_time_;
   if (is_due) next_append_time_ = time + kAppendInterval;
   std::vector<std::string> running_ids;
@@ -225,6 +223,16 @@ void Auditor::UpdateReplays() {
   }
   on_replays_changed_(running_ids);
   options_.audit.update_replays(std::move(update));
+}
+
+void Auditor::StopOtherReplays(const std::vector<const RequestEntry*>& entries,
+                               ReplayUpdate& update) {
+  std::erase_if(replays_, [&](const auto& replay) {
+    const bool is_selected =
+        std::ranges::count(entries, mirror_.GetState().FindRequest(replay.first)) > 0;
+    if (!is_selected) update.stopped_ids.push_back(replay.first);
+    return !is_selected;
+  });
 }
 
 void Auditor::StartReplay(const RequestEntry& entry, ReplayUpdate& update) {

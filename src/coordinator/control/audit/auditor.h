@@ -48,6 +48,7 @@ class Auditor {
   std::vector<const RequestEntry*> SelectRequests(bool is_idle, const RequestEntry* deferred) const;
   std::vector<const RequestEntry*> SelectIdleRequests(bool may_start) const;
   void UpdateReplays();
+  void StopOtherReplays(const std::vector<const RequestEntry*>& entries, ReplayUpdate& update);
   void StartReplay(const RequestEntry& entry, ReplayUpdate& update);
   void AppendTokens(const RequestRecord& request, bool is_due, ReplayUpdate& update);
   void HandleProgress(const std::string& id, ReplayProgress progress);

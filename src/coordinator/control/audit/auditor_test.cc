@@ -1,134 +1,14 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "coordinator/control/audit/audit_fixture.h"
 #include "coordinator/control/audit/audit_writes.h"
-#include "coordinator/control/log/log_fixture.h"
 
 namespace codedlm::coordinator {
 namespace {
 
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
-
-// Stands between a replica's fake generator and its log, and computes its replays.
-struct FakeEngine final : GeneratorListener {
-  struct Replay {
-    ReplayJob job;
-    uint32_t token_count = 0;  // Of the answer.
-    uint32_t sample_count = 0;
-  };
-
-  void OnTokens(std::vector<GeneratedToken> tokens) override {
-    for (GeneratedToken& token : tokens) {
-      token.producer_mask = is_delegating ? 0 : 1U << id | helper_mask;
-      if (token.answer_index == wrong_answer_index) token.token ^= 1;
-    }
-    log->OnTokens(std::move(tokens));
-  }
-  void OnStatus(GeneratorStatus status) override {
-    log->OnStatus(std::move(status));
-    for (auto& [request_id, replay] : replays) {
-      if (!is_stuck && request_id != waiting_id && (is_idle || replay.job.is_required))
-        ComputeSamples(replay);
-    }
-  }
-  void OnAccusation(Accusation /*accusation*/) override {}
-  void OnReplacementConnected(uint32_t /*slot*/, uint32_t /*generation*/) override {}
-
-  void UpdateReplays(const ReplayUpdate& update) {
-    for (const std::string& request_id : update.stopped_ids) replays.erase(request_id);
-    for (const ReplayJob& job : update.started_jobs) replays[job.request_id] = {job};
-    for (const auto& [request_id, tokens] : update.appended_tokens) {
-      if (replays.contains(request_id)) replays[request_id].token_count += tokens.size();
-    }
-    is_idle = update.is_station_idle;
-  }
-
-  // The body of a source has one token in each byte.
-  void ComputeSamples(Replay& replay) const {
-    const auto& [prompt, parameters] = replay.job.request;
-    ReplayProgress progress{.first_index = replay.sample_count};
-    if (const auto& source = replay.job.source)
-      progress.tokenized = {{source->body.begin(), source->body.end()}, parameters};
-    for (uint32_t& index = replay.sample_count; index <= replay.token_count; ++index) {
-      sampling::SampledToken& sample = progress.samples.emplace_back();
-      sample.token = ComputeFakeToken(parameters.sampling.seed, prompt.size() + index);
-      if (has_wrong_replays) sample.token ^= 2;
-      sample.logprobs.assign(parameters.GetLogprobCount(), {sample.token, -1});
-      if (index + 1 == parameters.max_token_count)
-        sample.finish_reason = sampling::FinishReason::kLength;
-    }
-    if (!progress.samples.empty()) replay.job.on_progress(progress);
-  }
-
-  uint32_t id = 0;
-  RequestLog* log = nullptr;
-  std::shared_ptr<FailureCounts> failures;
-  std::map<std::string, Replay> replays;
-  std::string waiting_id;  // Its replay gets no pass.
-  bool is_idle = false;
-  bool is_stuck = false;
-  bool has_wrong_replays = false;
-  bool is_delegating = false;
-  uint32_t helper_mask = 0;
-  std::optional<uint32_t> wrong_answer_index;
-};
-
-class AuditorTest : public RequestLogTest {
- protected:
-  void StartAuditingStation(station::AuditMode mode = station::AuditMode::kIdle) {
-    options_.audit.mode = mode;
-    StartStation();
-    RestartAllReplicas();
-  }
-
-  void RestartAllReplicas() {
-    for (uint32_t id = 0; id < 3; ++id) KillReplica(id);
-    for (uint32_t id = 0; id < 3; ++id) StartAuditingReplica(id);
-    RunFor(5);
-  }
-
-  void StartAuditingReplica(uint32_t id) {
-    FakeEngine& engine = engines_[id];
-    engine.id = id;
-    engine.replays.clear();
-    options_.self_check_failures = engine.failures = std::make_shared<FailureCounts>();
-    options_.audit.update_replays = std::bind_front(&FakeEngine::UpdateReplays, &engine);
-    StartReplica(id);
-    engine.log = &GetLog(id);
-    GetGenerator(id).listener = &engine;
-  }
-
-  RequestRecord ReadRecord(const std::string& id) { return **GetRequest(reader_id_, id); }
-
-  RequestRecord AwaitAudit(const std::string& id) {
-    for (int count = 0; count < 3000 && ReadRecord(id).GetAuditState() == AuditState::kPending;
-         ++count) {
-      RunFor(0.1);
-    }
-    return ReadRecord(id);
-  }
-
-  std::vector<uint32_t> ListQuarantinedIds() {
-    RunFor(0.3);
-    std::vector<uint32_t> ids;
-    for (uint32_t id = 0; id < 3; ++id) {
-      if (GetLog(reader_id_).GetStationStatus().coordinators[id].is_quarantined) ids.push_back(id);
-    }
-    return ids;
-  }
-
-  void ExpectRightCorrection(const RequestRecord& failed, const RequestSpec& spec) {
-    ASSERT_EQ(failed.audit.state, AuditState::kFailed);
-    const RequestRecord correction = AwaitAudit(failed.audit.correction_id);
-    EXPECT_EQ(correction.audit.state, AuditState::kPassed);
-    EXPECT_EQ(correction.answer, ComputeFakeAnswer(spec));
-    EXPECT_EQ(correction.spec.prompt, spec.prompt);
-    EXPECT_EQ(correction.spec.user, spec.user);
-  }
-
-  std::array<FakeEngine, 3> engines_;
-  uint32_t reader_id_ = 2;  // An idle station gives its first request to coordinator 0.
-};
 
 TEST_F(AuditorTest, AuditWaitsForIdleTimeAndYieldsBeforeARequestStarts) {
   StartAuditingStation();
@@ -437,185 +317,6 @@ TEST_F(AuditorTest, FullBacklogRejectsItsLargestUserAndLosesNoAudit) {
   EXPECT_TRUE(AwaitReply(StartSubmission(0, MakeSpec(1, "ana"))).IsOk());
 }
 
-class WithheldAnswerTest : public AuditorTest {
- protected:
-  void SetUp() override {
-    StartAuditingStation(station::AuditMode::kRequired);
-    SetEnginesStuck(true);
-  }
-
-  void SetEnginesStuck(bool is_stuck) {
-    for (FakeEngine& engine : engines_) engine.is_stuck = is_stuck;
-  }
-
-  // Returns the stream of a request that has its last token, and waits for its audit.
-  Stream& WithholdAnswer(const RequestSpec& spec) {
-    id_ = SubmitRequest(0, spec);
-    Stream& stream = OpenStream(2, id_);
-    EXPECT_TRUE(
-        RunUntil([&] { return GetLog(2).GetState().FindRequest(id_)->record->IsFinished(); }));
-    return stream;
-  }
-
-  void UpdateMaintenance(const MaintenanceControl::RecordUpdate& update) {
-    ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
-                  GetLog(0).UpdateMaintenanceRecord(update, on_done);
-                }).IsOk());
-  }
-
-  std::string id_;
-};
-
-TEST_F(WithheldAnswerTest, IsListedAsActiveAndRetainedFromItsRelease) {
-  const Stream& stream = WithholdAnswer(MakeSpec(5));
-  RunFor(30);
-  const StationStatus status = GetLog(2).GetStationStatus();
-  EXPECT_EQ(status.running_request_count, 1);
-  EXPECT_EQ(status.retained_request_count, 0);
-  EXPECT_FALSE(GetLog(2).ListRequests().at(0).is_unread);
-  const TimePoint release_time = scheduler_.GetTime();
-  SetEnginesStuck(false);
-  ASSERT_TRUE(RunUntil([&] { return stream.outcome.has_value(); }));
-  EXPECT_EQ(GetLog(2).GetStationStatus().running_request_count, 0);
-  EXPECT_EQ(GetLog(2).GetStationStatus().retained_request_count, 1);
-  EXPECT_GE(GetLog(2).GetState().FindRequest(id_)->finish_time, release_time);
-}
-
-TEST_F(WithheldAnswerTest, RevocationCancelsItBeforeTheCommandSucceeds) {
-  ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
-                GetLog(0).CommitCommand({"key"}, MakeKeyAddition(1), on_done);
-              }).IsOk());
-  const Stream& stream = WithholdAnswer(MakeSpec(5));
-  ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
-                GetLog(1).RevokeApiKey("user", {"key"}, on_done);
-              }).IsOk());
-  EXPECT_EQ(GetLog(1).GetStationStatus().running_request_count, 0);
-  SetEnginesStuck(false);
-  RunFor(5);
-  EXPECT_EQ(stream.outcome, RequestState::kCancelled);
-  EXPECT_THAT(stream.tokens, IsEmpty());
-  EXPECT_EQ(ReadRecord(id_).outcome_reason, kRevocationReason);
-}
-
-TEST_F(WithheldAnswerTest, AssignerCancelsItWhenItsConnectionIsGone) {
-  RequestSpec spec = MakeSpec(5);
-  spec.is_bound_to_connection = true;
-  WithholdAnswer(spec).subscription.reset();
-  RunFor(15);
-  EXPECT_EQ(ReadRecord(id_).state, RequestState::kCancelled);
-}
-
-TEST_F(WithheldAnswerTest, ClockStopsDuringADrainOfAPausedStation) {
-  const RequestSpec spec = MakeSpec(5);
-  const Stream& stream = WithholdAnswer(spec);
-  UpdateMaintenance([](MaintenanceRecord& record) { record.is_drained = true; });
-  SetPauseReason("too few devices");
-  RunFor(200);
-  EXPECT_THAT(stream.pause_reason, HasSubstr("drained"));
-  SetPauseReason("");
-  SetEnginesStuck(false);
-  ExpectFullAnswer(stream, spec);
-}
-
-TEST_F(WithheldAnswerTest, PauseIsReportedAndEndsInARefusal) {
-  const Stream& stream = WithholdAnswer(MakeSpec(500));
-  SetPauseReason("too few devices");
-  RunFor(10);
-  EXPECT_EQ(stream.pause_reason, "too few devices");
-  RunFor(55);
-  EXPECT_EQ(stream.outcome, RequestState::kRefused);
-}
-
-TEST_F(WithheldAnswerTest, TimeBehindOtherAuditsIsNoStall) {
-  const RequestSpec spec = MakeSpec(5);
-  const Stream& stream = WithholdAnswer(spec);
-  for (FakeEngine& engine : engines_) engine.waiting_id = id_;
-  SetEnginesStuck(false);
-  for (int count = 0; count < 10; ++count) {
-    SubmitRequest(0, MakeSpec(5, "other"));
-    RunFor(20);
-  }
-  for (FakeEngine& engine : engines_) engine.waiting_id.clear();
-  ExpectFullAnswer(stream, spec);
-}
-
-TEST_F(WithheldAnswerTest, ModelChangeWaitsForItsAuditBesideHeldRequests) {
-  RequestSpec spec = MakeSpec(5);
-  const Stream& stream = WithholdAnswer(spec);
-  RequestSpec flex_spec = MakeSpec(5);
-  flex_spec.is_background = true;
-  const Stream& flex_stream = WithholdAnswer(flex_spec);
-  RequestSpec held_spec = MakeSpec(5);
-  held_spec.prompt_model_digest = Digest{7};
-  UpdateMaintenance([](MaintenanceRecord& record) {
-    record.model_digest = Digest{7};
-    record.is_switching_model = true;
-  });
-  OpenStream(2, SubmitRequest(0, held_spec));
-  RunFor(5);
-  SetEnginesStuck(false);
-  ExpectFullAnswer(stream, spec);
-  ExpectFullAnswer(flex_stream, flex_spec);
-}
-
-TEST_F(AuditorTest, CorrectionShowsNoTokenBeforeItsAudit) {
-  StartAuditingStation();
-  engines_[0].wrong_answer_index = 0;
-  engines_[0].helper_mask = 0b010;
-  const RequestSpec spec = MakeSpec(5);
-  const std::string failed_id = SubmitRequest(0, spec);
-  RunFor(1);
-  engines_[0].helper_mask = 0;  // The failure separates the caches.
-  const std::string id = AwaitAudit(failed_id).audit.correction_id;
-  const Stream& stream = OpenStream(2, id);
-  ASSERT_TRUE(RunUntil([&] { return stream.outcome.has_value(); }));
-  EXPECT_EQ(stream.outcome, RequestState::kRefused);
-  EXPECT_THAT(stream.tokens, IsEmpty());
-  ExpectRightCorrection(ReadRecord(id), spec);
-}
-
-// The parameter is the index of the wrong token. A submission stores 8,192 tokens at most.
-class ContinuedAnswerTest : public AuditorTest, public ::testing::WithParamInterface<uint32_t> {};
-
-TEST_P(ContinuedAnswerTest, RecomputedTokenThatDiffersFromTheClientsFailsTheAudit) {
-  StartAuditingStation();
-  const uint32_t wrong_index = GetParam();
-  RequestSpec spec = MakeSpec(wrong_index + 10);
-  if (wrong_index < 8192) spec.parameters.top_logprob_count = 0;
-  std::vector<TokenId> tokens = ComputeFakeAnswer(spec);
-  tokens.resize(wrong_index + 5);
-  const auto continue_answer = [&](char id_digit) {
-    spec.continued_answer =
-        std::make_shared<ContinuedAnswer>(ContinuedAnswer{std::string(32, id_digit), 0, tokens});
-    return SubmitRequest(0, spec);
-  };
-  const std::string right_id = continue_answer('a');
-  ExpectFullAnswer(OpenStream(2, right_id), spec);
-  EXPECT_EQ(AwaitAudit(right_id).audit.state, AuditState::kPassed);
-
-  tokens[wrong_index] ^= 1;
-  const RequestRecord failed = AwaitAudit(continue_answer('b'));
-  EXPECT_EQ(failed.state, RequestState::kRefused);
-  EXPECT_THAT(failed.audit.reason, HasSubstr(fmt::format("index {} is wrong", wrong_index)));
-  OpenStream(2, failed.audit.correction_id);
-  ExpectRightCorrection(failed, spec);
-  EXPECT_THAT(engines_[2].failures->ListCounts(), IsEmpty()) << "no local cache is a suspect";
-}
-
-INSTANTIATE_TEST_SUITE_P(WithLogprobsOrLong, ContinuedAnswerTest, ::testing::Values(3, 8200));
-
-TEST_F(AuditorTest, LateReceiptOfAWrongAnswerLeavesItsFailureUnread) {
-  StartAuditingStation();
-  engines_[0].wrong_answer_index = 0;
-  const std::string id = AwaitAudit(SubmitRequest(0, MakeSpec(5))).id;
-  GetLog(2).RecordAnswerDelivery(id);
-  RunFor(1);
-  EXPECT_TRUE(GetLog(2).GetState().FindRequest(id)->AwaitsDelivery());
-  GetLog(2).RecordDelivery(id);
-  RunFor(1);
-  EXPECT_FALSE(GetLog(2).GetState().FindRequest(id)->AwaitsDelivery());
-}
-
 TEST_F(AuditorTest, CrashesOfItsOwnersDoNotSkipAnAudit) {
   StartAuditingStation();
   const std::string id = SubmitRequest(0, MakeSpec(4000));
@@ -645,6 +346,44 @@ TEST_F(AuditorTest, StationThatIsNeverIdleStillAudits) {
   EXPECT_EQ(ReadRecord(id).audit.state, AuditState::kPassed);
   EXPECT_EQ(ReadRecord(long_id).state, RequestState::kRunning);
   for (const FakeEngine& engine : engines_) EXPECT_FALSE(engine.is_idle);
+}
+
+TEST_F(AuditorTest, DeferredAuditsPassOverAReplayThatNeedsTheMemoryOfAnswers) {
+  options_.audit.max_deferral_time = std::chrono::seconds(20);
+  options_.capacity.plan = {.block = {.value_bytes = 100}, .cache_bytes = 300};
+  StartAuditingStation();
+  OpenStream(2, SubmitRequest(0, MakeSpec(8000)));
+  const std::string large_id = SubmitRequest(0, MakeSpec(500));
+  RunFor(10);
+  EXPECT_EQ(AwaitAudit(SubmitRequest(0, MakeSpec(5))).audit.state, AuditState::kPassed);
+  EXPECT_EQ(ReadRecord(large_id).audit.state, AuditState::kPending);
+}
+
+TEST_F(AuditorTest, SubstituteKeepsItsReplayWhenTheReplacedAuditorReturns) {
+  StartAuditingStation(station::AuditMode::kRequired);
+  for (FakeEngine& engine : engines_) engine.is_stuck = true;
+  KillReplica(1);
+  RunFor(3);
+  OpenStream(2, SubmitRequest(0, MakeSpec(5)));
+  ASSERT_TRUE(RunUntil([&] { return !engines_[0].replays.empty(); }));
+  StartAuditingReplica(1);
+  RunFor(10);
+  EXPECT_EQ(engines_[0].replays.size(), 1);
+}
+
+// journal/bugs/default-audit-streams-wrong-tokens.md
+TEST_F(AuditorTest, KnownIssueDefaultAuditStreamsAWrongTokenAloneAndUnderLoad) {
+  for (FakeEngine& engine : engines_) engine.wrong_answer_index = 3;
+  StartAuditingStation();
+  for (const bool has_other_question : {false, true}) {
+    if (has_other_question) OpenStream(2, SubmitRequest(0, MakeSpec(1000)));
+    const RequestSpec spec = MakeSpec(8);
+    const Stream& stream = OpenStream(2, SubmitRequest(0, spec));
+    ASSERT_TRUE(RunUntil([&] { return stream.outcome.has_value(); }));
+    std::vector<TokenId> expected = ComputeFakeAnswer(spec);
+    expected.resize(stream.tokens.size());
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stream.tokens, expected), "stream.tokens");
+  }
 }
 
 TEST_F(AuditorTest, AuditEndsWhenItsLastMissingAuditorIsQuarantined) {
