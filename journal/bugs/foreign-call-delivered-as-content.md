@@ -16,4 +16,4 @@ It remains a heuristic: prose cannot be told from a call in general. A stream de
 
 ## Test
 
-`AnswerTagsTest.CallInAnotherFamilysFormIsNeverContent`.
+`AnswerTagsTest.CallInAnotherFamilysFormIsNeverContent`. `KnownIssueCallInAnUnlistedFormIsContent` shows what remains.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "request/test_answers.h"
 
 // Tags of reasoning and of calls, for bundles with and without TextBundle::has_token_rules.
@@ -77,10 +79,17 @@ TEST(AnswerTagsTest, CallInAnotherFamilysFormIsNeverContent) {
     }
     for (const std::string text :
          {"I can use close_valve() or `now`.", R"(The result of now: {"hour": 3})",
-          "I called close_valve(field=1) earlier.", "It may snow{}", "now (at 3) it rains"}) {
+          "I called close_valve(field=1) earlier.", "It may snow{}",
+          "`close_valve(field)` stops the water.", "now (at 3) it rains"}) {
       EXPECT_EQ(DescribeTaggedAnswer(codec, kValveTools, text), "|" + text + "|");
     }
   }
+}
+
+TEST(AnswerTagsTest, KnownIssueCallInAnUnlistedFormIsContent) {
+  const std::string answer =
+      DescribeTaggedAnswer(CreateChatCodec(kTaggedCall), kValveTools, "close_valve --field north");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, IsMalformedCallError()), "close_valve --field");
 }
 
 TEST(AnswerTagsTest, ThinkBlockIsReasoningAndItsCallIsADraft) {

@@ -115,6 +115,16 @@ def test_text_model_of_a_multimodal_checkpoint_matches_transformers(
     assert compute_rms_difference(response["logits"], expected) / 65536 < TOLERANCES[8]
 
 
+def test_file_of_torch_save_is_compared_in_full(tmp_path):
+    source = write_checkpoint(tmp_path / "source", CASES["qwen2"] | {"torch_dtype": "float32"})
+    tensors = load_model(source).state_dict()
+    torch.save(tensors, source / "pytorch_model.bin")
+    import_model(source, tmp_path / "same", "--weight-bits=8")
+    tensors["model.embed_tokens.weight"][299, 95] += 1
+    torch.save(tensors, source / "pytorch_model.bin")
+    assert_refused(source, "ambiguous", "embed_tokens")
+
+
 def test_published_smollm3_chats_match_transformers():
     name = "HuggingFaceTB/SmolLM3-3B"
     for file_name in (

@@ -73,6 +73,8 @@ def test_equivalent_configuration(tmp_path, changes, equivalent_changes):
         ({"rope_theta": 1e4, "rope_parameters": UNSCALED}, "rope_theta is 500000.0"),
         ({"rope_parameters": YARN, "rope_scaling": YARN | {"factor": 2}}, "factor is 2"),
         (CASES["gemma3_layer_types"] | {"rope_theta": 1e6}, "rope_theta is 50000.0"),
+        ({"rope_parameters": UNSCALED | {"factor": 4}}, "factor 4"),
+        ({"rope_parameters": UNSCALED | {"type": "yarn"}}, 'rope_type is "yarn"'),
         ({"suppress_tokens": [5]}, '"suppress_tokens"'),
         ({"temperature": "0.7"}, '"temperature"'),
         ({"temperature": 2.5}, "temperature"),

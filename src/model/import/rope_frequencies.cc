@@ -95,6 +95,10 @@ Result<RopeParameters> ParseRopeParameters(const Json& rope, bool is_scaled,
   RopeParameters parameters;
   CODEDLM_ASSIGN_OR_RETURN(parameters.theta, GetPositiveNumber(rope, "rope_theta", 10000));
   if (parameters.theta <= 1) return MakeUnsupportedError(rope, "rope_theta", "more than 1");
+  if (const Json& factor = GetMember(rope, "factor");
+      GetMember(rope, "rope_type") == "default" && !factor.is_null() && factor != 1) {
+    return MakeUnsupportedError(rope, "factor", "a rope_type other than default beside it");
+  }
   if (!is_scaled) return parameters;
   CODEDLM_ASSIGN_OR_RETURN(
       parameters.original_context_length,
@@ -134,8 +138,6 @@ Result<Json> CollectRopeKeys(const Json& config) {
     // `transformers` 5 saves this type for a model without scaling, and rope_scaling then adds one.
     if (GetMember(rope, "rope_type") == "default" && !table.empty()) rope.erase("rope_type");
     for (const auto& [name, value] : table.items()) {
-      // `transformers` keeps the former name beside a rope_type that replaces it.
-      if (name == "type" && IsSet(GetMember(table, "rope_type"))) continue;
       CODEDLM_RETURN_IF_ERROR(
           MergeRopeKey(name == "type" ? "rope_type" : name, value, rope).AddContext(key));
     }
