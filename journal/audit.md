@@ -58,7 +58,7 @@ In 1,670 simulator seeds from 4,000,000,000, every wrong answer was flagged, no 
 - The first correction went to the coordinator that its own transaction had put in quarantine, because the views were up to 100 ms old. The mirror's change now refreshes them first.
 - The property test of the verdict found that a faulty auditor could fail a right answer, by objecting to the prompt while claiming not to have checked it.
 - Idle-time audits first ran only on ready coordinators. In 22 of 400 simulator seeds, damaged memory impaired two of them, and the audits waited. Impaired ones now audit if no other can.
-- In 11 of those seeds, a device lied about a block that the faulty coordinator had miscomputed. Its exclusion is just, but the evidence fails offline, where the right block is computed. This stays as a limit.
+- In 11 of those seeds, a device lied about a block that the faulty coordinator had miscomputed. Its exclusion is just, but the evidence fails offline, where the right block is computed. This was [fixed later](bugs/miscomputed-block-evidence-fails.md).
 - A batch first kept the station busy, so nothing was audited for its duration. Background requests no longer count as work.
 - A quarantine replaced the reason by which a drain is recognized, so an upgrade would have waited for that coordinator forever.
 - Without a digest of the parser's settings, a changed `system_prompt` would have made honest coordinators outvote each other during a rollout.

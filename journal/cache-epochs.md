@@ -26,3 +26,4 @@ Data of 0.5.0 counts as epoch 1, so a station that has had a purge or a replacem
 
 Its checker accepted any wrong token beside a miscomputing coordinator, as long as an audit flagged it, and no scenario had a system prompt or a repair.
 It now requires exact tokens and exact inputs of the LM head from every owner that knows of the quarantine or the replacement.
+With the epochs ignored, and the purges and the initial trust of 0.5.0 restored, 9 of the 85 seeds from 3,000,000,000 fail: five with a wrong token and four with a wrong input.

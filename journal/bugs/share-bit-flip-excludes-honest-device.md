@@ -7,8 +7,8 @@
 - **Fix.** Each piece gets a checksum when its reply is parsed. Before a share counts as wrong, the collector decodes the piece again,
   compares that with the copy for the evidence, and then verifies the checksum. The second decoding covers the collector's own buffer. A
   changed share is counted as `round_state` damage and ignored.
-- **What remains.** A frame between the decryption of its first part and its complete arrival. Damage that makes a piece malformed, or
-  hits a digest, suspends the device for 3 s and is no evidence.
+- **What remains.** Damage that makes a piece malformed, or
+  hits a digest, suspends the device for 3 s and is no evidence. A [later fix](partial-frame-excludes-honest-device.md) covers frames that have arrived in part.
 - **Cost.** One checksum over each received share. No format changes.
 - **Test.** `ShareCollectorTilesTest.ShareThatIsDamagedBeforeItsComparisonIsNoEvidence`, which flips a bit in each byte of a piece while
   another device really lies, and `ShareThatWasDamagedWhileItWasReadIsNoEvidence`.

@@ -7,5 +7,5 @@
   the accepted rounds. The restoration of a sketch was bulk too, and kept the priority of its first step, so the evictions that wait for it stopped while a peer's metadata kept arriving.
 - **Fix.** A bulk task that has waited 100 ms precedes all others. Each step of a restoration asks again whether it is urgent.
 - **After it.** One run of `sessions` and `owner-loss` peaked at 3,168 MB. The machine's load differed from that of the failing runs, so this does not prove the cause.
-- **Not chosen.** A limit on the number of late checks. It would have left prompts, repairs and sketches to starve.
+- **Not chosen.** A limit on the number of late checks. Alone, it would have left prompts, repairs and sketches to starve. It was [added later](late-checks-have-no-bound.md).
 - **Test.** `WorkerPoolTest.OverdueBulkTaskRunsAlthoughOtherTasksNeverEnd`.

@@ -24,12 +24,16 @@ Status VerifyEvidenceFile(const EvidenceVerifyOptions& options) {
   }
   fmt::print(
       "verified: {}\n"
-      "The shares of {} other devices decode to the result recomputed from the model.\n"
+      "The shares of {} other devices decode to the result recomputed from the {}.\n"
       "The accused share differs in {} of {} values; value {} is {} instead of {}.\n",
-      coding::SummarizeEvidence(evidence), verdict->witness_count, verdict->wrong_value_count,
+      coding::SummarizeEvidence(evidence), verdict->witness_count,
+      verdict->has_miscomputed_blocks ? "stored cache blocks" : "model", verdict->wrong_value_count,
       verdict->value_count, verdict->first_wrong_index, verdict->received_value,
       verdict->expected_value);
-  if (const auto* round = std::get_if<coding::CacheRoundDescription>(&evidence.round)) {
+  if (verdict->has_miscomputed_blocks) {
+    fmt::print(
+        "The device was given shares of those blocks, which a coordinator had miscomputed.\n");
+  } else if (const auto* round = std::get_if<coding::CacheRoundDescription>(&evidence.round)) {
     fmt::print("{}\n",
                round->given_checksums.empty()
                    ? "The file does not say whether the device was given correct cache shares."

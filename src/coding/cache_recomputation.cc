@@ -47,6 +47,19 @@ Result<RecomputedCache> RecomputedCache::Compute(const model::Model& model,
   return cache;
 }
 
+RecomputedCache RecomputedCache::CreateFromLayers(const model::ModelConfig& config, uint32_t layer,
+                                                  std::span<const uint32_t> block_indexes,
+                                                  std::span<const Bytes> block_layers) {
+  RecomputedCache cache;
+  for (uint32_t index = 0; index <= std::ranges::max(block_indexes); ++index)
+    cache.blocks_.emplace_back(model::KvLayout(config).GetSealedLayout(index));
+  for (size_t i = 0; i < block_indexes.size(); ++i) {
+    std::ranges::copy(ViewElements<int8_t>(block_layers[i]),
+                      cache.blocks_[block_indexes[i]].GetLayerView(layer).values);
+  }
+  return cache;
+}
+
 void RecomputedCache::RunPass(const model::KvLayout& layout, model::ForwardPass& pass,
                               std::span<const kernels::PackedMatrixView> matrices,
                               ThreadPool& pool) {

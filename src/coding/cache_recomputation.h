@@ -19,6 +19,11 @@ class RecomputedCache {
   static Result<RecomputedCache> Compute(const model::Model& model, std::span<const TokenId> tokens,
                                          uint32_t last_layer);
 
+  // Has only `layer` of the blocks at `block_indexes`, whose `block_layers` have the right sizes.
+  static RecomputedCache CreateFromLayers(const model::ModelConfig& config, uint32_t layer,
+                                          std::span<const uint32_t> block_indexes,
+                                          std::span<const Bytes> block_layers);
+
   // Returns the `values` bytes of each layer of a block.
   std::vector<ByteView> ListLayers(size_t block_index) const;
   // Returns the result of a round of one row, without the code. `input` is well formed.

@@ -32,6 +32,8 @@ proto::EvidenceContent ConvertToMessage(const Evidence& evidence) {
     for (const auto& [slot, checksums] : round->given_checksums) {
       cache_round.mutable_given_checksums()->Add(checksums.begin(), checksums.end());
     }
+    for (const Bytes& values : round->block_layers)
+      cache_round.add_block_layers(std::string(ViewText(values)));
   } else {
     const auto& weight_round = std::get<WeightRoundDescription>(evidence.round);
     message.set_matrix_index(weight_round.matrix_index);
@@ -67,6 +69,8 @@ Result<RoundDescription> ReadRoundDescription(const proto::EvidenceContent& mess
   for (const uint64_t checksum : round.given_checksums()) {
     description.given_checksums[message.accused_slot()].push_back(checksum);
   }
+  for (const std::string& values : round.block_layers())
+    description.block_layers.push_back(CopyBytes(ViewBytes(values)));
   return RoundDescription(std::move(description));
 }
 

@@ -44,6 +44,9 @@ struct CacheRoundDescription {
   // By slot, for each block: CacheCodec::ComputeLayerChecksum of the share that the slot's device
   // was given. Evidence keeps the accused slot's only; the first release wrote none.
   std::map<uint32_t, std::vector<uint64_t>> given_checksums;
+  // For each block, or for none: the `values` bytes of this layer as the other devices store it.
+  // They replace the model's blocks if a coordinator has miscomputed those.
+  std::vector<Bytes> block_layers;
 
   bool operator==(const CacheRoundDescription&) const = default;
 };
@@ -92,10 +95,12 @@ struct EvidenceVerdict {
   size_t first_wrong_index = 0;
   int64_t received_value = 0;
   int64_t expected_value = 0;
+  bool has_miscomputed_blocks = false;  // The result was recomputed from `block_layers`.
 };
 
 // Checks, with a newly created code and without the weights, that the other shares decode to one
-// result and that the accused share differs from it. `evidence` comes from MakeEvidence.
+// result and that the accused share differs from it, and that any `block_layers` have the given
+// checksums. `evidence` comes from MakeEvidence.
 Status ConfirmEvidence(const Evidence& evidence, const model::ModelConfig& config);
 
 // Decodes the other shares and recomputes the round from `model`. Succeeds only if both give the

@@ -91,10 +91,16 @@ class EvidenceTest : public ::testing::Test {
     });
   }
 
-  Evidence MakeCacheEvidence(CacheOperation operation, uint32_t layer = 2) {
+  // With `is_miscomputed`, the blocks have random bytes.
+  Evidence MakeCacheEvidence(CacheOperation operation, uint32_t layer = 2,
+                             bool is_miscomputed = false) {
     CacheRoundDescription round{operation, layer, {0, 2}};
     for (int i = 0; i < 200; ++i) round.tokens.push_back(random_.DrawBelow(512));
-    const std::vector<Buffer<int8_t>> blocks = ComputeBlocks(GetModel(), round.tokens);
+    std::vector<Buffer<int8_t>> blocks = ComputeBlocks(GetModel(), round.tokens);
+    for (Buffer<int8_t>& block : blocks) {
+      if (is_miscomputed)
+        std::ranges::copy(DrawIntegers<int8_t>(random_, block.size(), 8), block.begin());
+    }
     const CacheCodec codec(code_, GetConfig());
     const CacheKeys keys(code_, GetConfig(), kTestSecret);
     std::vector<std::vector<Bytes>> shares;
@@ -110,6 +116,9 @@ class EvidenceTest : public ::testing::Test {
         round.given_checksums[slot].push_back(
             CacheCodec::ComputeLayerChecksum(shares.back()[slot], layer));
       }
+      // Evidence of a fetch keeps only the last block, in which the liar's value is.
+      if (is_miscomputed && (operation != CacheOperation::kFetch || index == 2))
+        round.block_layers.push_back(CopyBytes(layers[layer]));
       sketches.push_back(keys.ComputeBlockSketch(layers, index));
     }
     Bytes input;
@@ -244,6 +253,29 @@ TEST_F(EvidenceTest, DoesNotConvictADeviceThatWasGivenAWrongShare) {
               HasSubstr("device 3 was given a wrong share of block 2"));
   given_checksums.clear();  // As in the files of the first release.
   ExpectVerdictFromFile(evidence);
+}
+
+TEST_F(EvidenceTest, VerifiesALieAboutMiscomputedBlocksOnlyWithTheGivenBlocks) {
+  for (const CacheOperation operation :
+       {CacheOperation::kScores, CacheOperation::kValues, CacheOperation::kFetch}) {
+    const Evidence evidence = MakeCacheEvidence(operation, 2, /*is_miscomputed=*/true);
+    ExpectVerdictFromFile(evidence);
+    EXPECT_TRUE(VerifyEvidence(evidence, GetModel())->has_miscomputed_blocks);
+    EXPECT_TRUE(ConfirmEvidence(evidence, GetModel().GetConfig()).IsOk());
+    using Round = CacheRoundDescription;
+    const std::vector<std::pair<std::function<void(Round&)>, std::string>> cases = {
+        {[](Round& round) { round.block_layers.clear(); }, "was given a wrong share"},
+        {[](Round& round) { std::ranges::fill(round.block_layers[0], 1); },
+         "was given a wrong share"},
+        {[](Round& round) { round.block_layers[0].pop_back(); }, "was given a wrong share"},
+        {[](Round& round) { round.block_layers.emplace_back(); }, "a layer and a checksum"},
+        {[](Round& round) { round.given_checksums.clear(); }, "a layer and a checksum"}};
+    for (const auto& [alter, message] : cases) {
+      Evidence altered = evidence;
+      alter(std::get<Round>(altered.round));
+      EXPECT_THAT(VerifyEvidence(altered, GetModel()).GetStatus().GetMessage(), HasSubstr(message));
+    }
+  }
 }
 
 TEST_F(EvidenceTest, ConfirmsOnlyAShareThatDiffersFromTheOthers) {

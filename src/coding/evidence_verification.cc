@@ -22,6 +22,7 @@ struct RecomputedRound {
   RoundShape shape;
   Buffer<int32_t> result;  // From the plain weights or cache, without the code.
   Bytes accused_share;     // As an honest device computes it.
+  bool has_miscomputed_blocks = false;
 };
 
 Status CheckInputSize(const Evidence& evidence, size_t expected_size) {
@@ -120,13 +121,31 @@ Status CheckGivenShares(const Evidence& evidence, const CacheRoundDescription& r
   return {};
 }
 
-Result<RecomputedRound> RecomputeRound(const Code& code, const model::Model& model,
-                                       const Evidence& evidence,
-                                       const CacheRoundDescription& round) {
-  CODEDLM_RETURN_IF_ERROR(ValidateCacheRound(model.GetConfig(), round));
-  const CacheCodec codec(code, model.GetConfig());
-  CODEDLM_ASSIGN_OR_RETURN(const RecomputedCache cache,
-                           RecomputedCache::Compute(model, round.tokens, round.layer));
+// Checks that the accused device was given the shares of `round.block_layers`.
+Status CheckBlockLayers(const CacheCodec& codec, const Evidence& evidence,
+                        const CacheRoundDescription& round) {
+  const auto given = round.given_checksums.find(evidence.accused_slot);
+  const size_t count = round.block_indexes.size();
+  if (round.block_layers.size() != count || given == round.given_checksums.end() ||
+      given->second.size() != count) {
+    return MakeInvalidError("not each of the {} blocks has a layer and a checksum", count);
+  }
+  for (size_t i = 0; i < count; ++i) {
+    const uint32_t index = round.block_indexes[i];
+    const Bytes& values = round.block_layers[i];
+    if (values.size() != codec.GetLayout().GetBlockLayout(index).GetLayerValueSize() ||
+        codec.ComputeLayerChecksums(index, round.layer, values)[evidence.accused_slot] !=
+            given->second[i]) {
+      return MakeInvalidError("device {} was given a wrong share of block {}",
+                              evidence.accused_slot, index);
+    }
+  }
+  return {};
+}
+
+Result<RecomputedRound> ComputeCacheRound(const CacheCodec& codec, const RecomputedCache& cache,
+                                          const Evidence& evidence,
+                                          const CacheRoundDescription& round) {
   std::vector<Bytes> block_shares;
   for (const uint32_t index : round.block_indexes) {
     block_shares.push_back(
@@ -144,6 +163,30 @@ Result<RecomputedRound> RecomputeRound(const Code& code, const model::Model& mod
   CODEDLM_RETURN_IF_ERROR(CheckGivenShares(evidence, round, block_shares));
   recomputed.result = cache.ComputeResult(codec.GetLayout(), round.operation, round.layer,
                                           round.block_indexes, evidence.input);
+  return recomputed;
+}
+
+Result<RecomputedRound> RecomputeRound(const Code& code, const model::Model& model,
+                                       const Evidence& evidence,
+                                       const CacheRoundDescription& round) {
+  CODEDLM_RETURN_IF_ERROR(ValidateCacheRound(model.GetConfig(), round));
+  const CacheCodec codec(code, model.GetConfig());
+  CODEDLM_ASSIGN_OR_RETURN(RecomputedCache cache,
+                           RecomputedCache::Compute(model, round.tokens, round.layer));
+  bool has_miscomputed_blocks = false;
+  if (!round.block_layers.empty())
+    CODEDLM_RETURN_IF_ERROR(CheckBlockLayers(codec, evidence, round));
+  for (size_t i = 0; i < round.block_layers.size(); ++i) {
+    has_miscomputed_blocks |= !std::ranges::equal(
+        round.block_layers[i], cache.ListLayers(round.block_indexes[i])[round.layer]);
+  }
+  if (has_miscomputed_blocks) {
+    cache = RecomputedCache::CreateFromLayers(model.GetConfig(), round.layer, round.block_indexes,
+                                              round.block_layers);
+  }
+  CODEDLM_ASSIGN_OR_RETURN(RecomputedRound recomputed,
+                           ComputeCacheRound(codec, cache, evidence, round));
+  recomputed.has_miscomputed_blocks = has_miscomputed_blocks;
   return recomputed;
 }
 
@@ -189,7 +232,8 @@ Result<EvidenceVerdict> CompareAccusedShare(const Evidence& evidence,
       *UnpackIntegers(evidence.shares.at(evidence.accused_slot), count);
   const Buffer<int64_t> expected = *UnpackIntegers(round.accused_share, count);
   EvidenceVerdict verdict{.witness_count = static_cast<uint32_t>(evidence.shares.size() - 1),
-                          .value_count = count};
+                          .value_count = count,
+                          .has_miscomputed_blocks = round.has_miscomputed_blocks};
   for (size_t i = 0; i < count; ++i) {
     if (received[i] == expected[i] || ++verdict.wrong_value_count > 1) continue;
     verdict.first_wrong_index = i;
@@ -211,9 +255,11 @@ Status ConfirmEvidence(const Evidence& evidence, const model::ModelConfig& confi
   CODEDLM_RETURN_IF_ERROR(ValidateSlots(code, evidence));
   RecomputedRound round;
   if (const auto* cache = std::get_if<CacheRoundDescription>(&evidence.round)) {
+    const CacheCodec codec(code, config);
+    if (!cache->block_layers.empty())
+      CODEDLM_RETURN_IF_ERROR(CheckBlockLayers(codec, evidence, *cache));
     round.shape =
-        CacheCodec(code, config)
-            .GetRoundShape(cache->operation, cache->layer, 1, cache->block_indexes.size());
+        codec.GetRoundShape(cache->operation, cache->layer, 1, cache->block_indexes.size());
   } else {
     const auto& weights = std::get<WeightRoundDescription>(evidence.round);
     round.shape = GetWeightRoundShape(code, config, weights.matrix_index, 1);

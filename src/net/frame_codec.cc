@@ -1,6 +1,14 @@
 #include "net/frame_codec.h"
 
+#include "kernels/checksum.h"
+
 namespace codedlm::net {
+namespace {
+
+// Checksums are chained over chunks of this size, so they do not depend on how the bytes arrived.
+constexpr size_t kChecksumChunkBytes = 4096;
+
+}  // namespace
 
 void EncodeFramePart(const Frame& frame, size_t offset, std::span<uint8_t> destination) {
   const ByteView payload = ViewPayload(frame);
@@ -27,6 +35,42 @@ std::span<uint8_t> FrameDecoder::GetDestination() {
   return std::span(payload_).subspan(body_offset - header_.size());
 }
 
+ByteView FrameDecoder::GetReceivedPayload() const {
+  return ByteView(payload_).first(offset_ - std::min(offset_, sizeof(prefix_) + header_.size()));
+}
+
+uint64_t FrameDecoder::ExtendChecksum(size_t begin, size_t end, uint64_t checksum) const {
+  for (; begin < end; begin += kChecksumChunkBytes) {
+    size_t skipped_bytes = begin;
+    size_t remaining_bytes = std::min(kChecksumChunkBytes, end - begin);
+    for (ByteView part :
+         {ViewBytes(std::span(&prefix_, 1)), ViewBytes(header_), ByteView(payload_)}) {
+      const size_t offset = std::min(skipped_bytes, part.size());
+      part = part.subspan(offset, std::min(part.size() - offset, remaining_bytes));
+      skipped_bytes -= offset;
+      remaining_bytes -= part.size();
+      if (!part.empty()) checksum = kernels::ComputeChecksum(part, checksum);
+    }
+  }
+  return checksum;
+}
+
+void FrameDecoder::ProtectReceivedBytes() {
+  if (offset_ == protected_byte_count_) return;
+  // The last chunk is summed again with its new bytes, which must not hide an earlier flip.
+  const size_t begin = protected_byte_count_ / kChecksumChunkBytes * kChecksumChunkBytes;
+  is_damaged_ |= protected_byte_count_ > 0 &&
+                 ExtendChecksum(begin, protected_byte_count_, whole_chunks_checksum_) != checksum_;
+  const size_t end = offset_ / kChecksumChunkBytes * kChecksumChunkBytes;
+  whole_chunks_checksum_ = ExtendChecksum(begin, end, whole_chunks_checksum_);
+  checksum_ = ExtendChecksum(end, offset_, whole_chunks_checksum_);
+  protected_byte_count_ = offset_;
+}
+
+bool FrameDecoder::AreProtectedBytesIntact() const {
+  return !is_damaged_ && ExtendChecksum(0, protected_byte_count_, 0) == checksum_;
+}
+
 Result<std::optional<Frame>> FrameDecoder::ConsumeBytes(ByteView& input) {
   while (!input.empty()) {
     const std::span<uint8_t> destination = GetDestination();
@@ -45,7 +89,9 @@ Result<std::optional<Frame>> FrameDecoder::ConsumeBytes(ByteView& input) {
       payload_.resize(prefix_.payload_bytes);
     }
     if (offset_ < sizeof(prefix_) + header_.size() + payload_.size()) continue;
-    offset_ = 0;
+    if (protected_byte_count_ > 0 && !AreProtectedBytesIntact())
+      return MakeError(StatusCode::kCorruption, "a frame has changed in memory during its arrival");
+    offset_ = protected_byte_count_ = whole_chunks_checksum_ = 0;
     return std::optional(
         Frame{std::exchange(header_, {}), MakeSharedBytes(std::exchange(payload_, {}))});
   }

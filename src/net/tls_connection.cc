@@ -5,6 +5,7 @@
 
 #include <system_error>
 
+#include "kernels/checksum.h"
 #include "net/tcp_keep_alive.h"
 
 namespace codedlm::net {
@@ -132,12 +133,19 @@ void TlsConnection::ReadInput() {
 }
 
 void TlsConnection::ProcessInput() {
+  if (!plaintext_.empty() && kernels::ComputeChecksum(plaintext_) != plaintext_checksum_)
+    return CloseConnection("a record has changed in memory during its arrival");
   bool has_input = IsOpen() && (reader_ || AdvanceHandshake());
   while (has_input && IsOpen()) {
-    if (!CheckReceiveRate()) return;
+    if (!CheckReceiveRate()) {
+      plaintext_checksum_ = kernels::ComputeChecksum(plaintext_);
+      return decoder_.ProtectReceivedBytes();
+    }
     if (plaintext_.empty()) has_input = DecryptRecord();
     if (!plaintext_.empty()) DecodeFrame();
   }
+  // TLS no longer covers these bytes, and a changed share would be evidence against its sender.
+  decoder_.ProtectReceivedBytes();
   socket_.SetReadEnabled(true);
 }
 

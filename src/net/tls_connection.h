@@ -42,6 +42,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   // Closes the connection and cancels all later events.
   void DetachAndClose();
 
+  const FrameDecoder& GetDecoder() const { return decoder_; }
   bool IsOpen() const { return socket_.IsOpen(); }
   const X509& GetPeerCertificate() const { return handshake_.GetPeerCertificate(); }
   const boost::asio::ip::address& GetLocalAddress() const { return local_address_; }
@@ -84,6 +85,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   Bytes input_buffer_;
   std::span<uint8_t> input_;            // The part of input_buffer_ that is not yet decrypted.
   ByteView plaintext_;                  // The part that is decrypted, and not yet decoded.
+  uint64_t plaintext_checksum_ = 0;     // While the rate limit delays it.
   std::optional<RecordReader> reader_;  // Set by the handshake, as is writer_.
   FrameDecoder decoder_;
   TimePoint rate_window_start_;

@@ -85,6 +85,35 @@ TEST_F(TlsConnectionTest, LimitsTheRateOfShortRecordsWithinOneFrame) {
   EXPECT_GE(MeasureDelivery({std::string(50, 'h'), nullptr}, 1), milliseconds(300));
 }
 
+TEST_F(TlsConnectionTest, FrameThatChangesInMemoryBetweenItsRecordsClosesTheConnection) {
+  const Frame frame{"share", MakeSharedBytes(Bytes(9000, 7))};
+  const size_t payload_offset = GetEncodedSize(frame) - frame.payload->size();
+  const auto send_part = [&](size_t begin, size_t end) {
+    Bytes output;
+    writer->AppendRecord(output, end - begin, [&](std::span<uint8_t> content) {
+      EncodeFramePart(frame, begin, content);
+    });
+    boost::asio::write(client_socket, boost::asio::buffer(output.data(), output.size()));
+  };
+  for (const bool flips_bit : {false, true}) {
+    size_t begin = 0;
+    for (const size_t received_count : {3000, 6000}) {
+      send_part(std::exchange(begin, payload_offset + received_count),
+                payload_offset + received_count);
+      ASSERT_TRUE(testing::RunLoopUntil(loop, [&] {
+        return connection->GetDecoder().GetReceivedPayload().size() == received_count;
+      }));
+      if (flips_bit && received_count == 3000)
+        const_cast<uint8_t&>(connection->GetDecoder().GetReceivedPayload().back()) ^= 1;
+    }
+    send_part(begin, GetEncodedSize(frame));
+    ASSERT_TRUE(testing::RunLoopUntil(
+        loop, [&] { return headers.size() == (flips_bit ? 2 : 1) || !connection->IsOpen(); }));
+    EXPECT_EQ(connection->IsOpen(), !flips_bit);
+    EXPECT_EQ(headers.size(), 1);
+  }
+}
+
 TEST_F(TlsConnectionTest, LimitsTheRateOfEmptyRecords) {
   EXPECT_GE(MeasureDelivery({"ping", nullptr}, kMaxRecordContentBytes, 50), milliseconds(300));
 }

@@ -39,6 +39,8 @@ uint64_t BlockCache::GetFreeResidentBytes() const {
   for (const auto& [name, block] : resident_) {
     if (block->session_pin_count == 0) continue;
     used_bytes += block->values->size();
+    // A load that relied on a sketch which cannot be trimmed yet would evict another block.
+    if (devices_.GetTick() < block->sketch_expiry_tick) continue;
     metadata_bytes -= block->metadata->size() - GetMetadataLayout(block->index).GetTrimmedSize();
   }
   // The margin keeps a block from being loaded and evicted in turn as the budget fluctuates.

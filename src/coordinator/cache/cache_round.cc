@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/cache/evidence_blocks.h"
 #include "protocol/frames.h"
 
 namespace codedlm::coordinator {
@@ -15,13 +16,6 @@ constexpr double kParityCost = 1.5;
 static_assert(static_cast<int>(coding::CacheOperation::kScores) == proto::CacheRound::SCORES &&
               static_cast<int>(coding::CacheOperation::kValues) == proto::CacheRound::VALUES &&
               static_cast<int>(coding::CacheOperation::kFetch) == proto::CacheRound::FETCH);
-
-// What evidence needs of a block, which the cache may have dropped when a late share arrives.
-struct BlockRecord {
-  Digest name{};
-  uint32_t index = 0;
-  SharedBytes metadata;
-};
 
 bool VerifyBlockRecords(BlockCache& cache, const std::vector<BlockRecord>& records) {
   return std::ranges::all_of(records, [&](const BlockRecord& record) {
@@ -83,6 +77,8 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
   spec.verify_sources = [&cache, &keys, records] {
     return cache.GetSealer().VerifyKeys(keys) && VerifyBlockRecords(cache, records);
   };
+  spec.complete_evidence =
+      std::bind_front(AddEvidenceBlocks, std::ref(runner), std::ref(cache), std::move(records));
   spec.reply_bytes = spec.layout.shape.GetShareValueCount() *
                      cache.GetCodec().GetCode().GetDataShardCount() *
                      (round.operation == coding::CacheOperation::kFetch ? 1 : 2);

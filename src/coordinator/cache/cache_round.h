@@ -22,6 +22,13 @@ struct CacheRound {
   TokenReader tokens;
 };
 
+// What evidence needs of a block, which the cache may have dropped when a late share arrives.
+struct BlockRecord {
+  Digest name{};
+  uint32_t index = 0;
+  SharedBytes metadata;
+};
+
 struct CacheRoundCallbacks {
   // Runs on any thread, with a result that is not accepted yet. One of the others follows on the
   // loop.

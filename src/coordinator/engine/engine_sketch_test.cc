@@ -66,6 +66,35 @@ TEST_F(EngineSketchTest, TrimmingKeepsASessionResidentWithinItsMemory) {
   EXPECT_EQ(SumCounter(&GeneratorCounters::cache_rounds), round_count);
 }
 
+TEST_F(EngineSketchTest, LoadedBlockEvictsNoOtherBlockOfItsSession) {
+  std::map<uint64_t, std::string> fetched_names;  // By round id.
+  StartStation();
+  engines_[0]->filter.should_drop = [&](uint32_t /*slot*/, const Frame& frame) {
+    proto::CoordinatorMessage message;
+    message.ParseFromString(frame.header);
+    const proto::CacheRound& round = message.round().cache();
+    if (!answers_["job"].empty() && message.round().has_cache() && round.layer() == 0 &&
+        round.operation() == proto::CacheRound::FETCH) {
+      fetched_names[message.round().round_id()] = round.block_names();
+    }
+    return false;
+  };
+  network_.SetOptions({.delay = {std::chrono::milliseconds(20), std::chrono::milliseconds(20)}});
+  StartJob(0, "job", MakePrompt(1, kBlockCount * model::kBlockPositions + 1), 62);
+  WaitForTokens("job", 1);
+  WaitUntil([&] {
+    return GetCache().GetResidentBytes() == value_bytes_ && CountTrimmedBlocks() >= kBlockCount / 2;
+  });
+  std::map<Digest, uint32_t> fetch_counts;
+  for (const auto& [round_id, names] : fetched_names) {
+    const std::vector<Digest> blocks = *protocol::SplitBlockNames(names);
+    for (const Digest& name : blocks) ++fetch_counts[name];
+  }
+  EXPECT_THAT(fetch_counts, ::testing::AllOf(::testing::Not(::testing::IsEmpty()),
+                                             ::testing::Each(::testing::Pair(::testing::_, 1))));
+  ExpectNoRecomputation();
+}
+
 TEST_F(EngineSketchTest, EvictedBlocksGetTheirSketchesBack) {
   StartLongSession();
   StartJob(0, "other", MakePrompt(2, 10 * model::kBlockPositions), 5);

@@ -6,6 +6,7 @@
 #include "base/event_loop.h"
 #include "coding/evidence.h"
 #include "coordinator/rounds/device_pool.h"
+#include "coordinator/rounds/round_spec.h"
 
 namespace codedlm::coordinator {
 
@@ -21,13 +22,17 @@ class Accuser {
 
   // Returns whether evidence against the device is needed now.
   bool NeedsEvidence(const coding::AccusedDevice& device) const;
-  void AccuseDevice(coding::Evidence evidence);
+  // `complete_evidence` may be empty. If it fails, the device stays in use too.
+  void AccuseDevice(coding::Evidence evidence, const EvidenceCompleter& complete_evidence = {});
 
  private:
   struct Attempt {
     uint32_t generation = 0;
     uint64_t retry_tick = 0;
   };
+
+  void SaveEvidence(Accusation accusation, coding::Evidence evidence);
+  void WithdrawAccusation(const Accusation& accusation, const Status& error, uint64_t retry_ticks);
 
   EventLoop& loop_;
   DevicePool& devices_;

@@ -85,6 +85,8 @@ struct Round {
     return encoded_input ==
            coding::EncodeInput(spec.input_layout, ViewElements<int8_t>(ByteView(input)));
   }
+  // An estimate: decoding takes about as much memory as the replies.
+  size_t CountMemoryBytes() const { return 2 * attempt.replies.GetByteCount() + 2 * input.size(); }
   bool IsVerifying() const { return std::ranges::any_of(groups, &RoundGroup::is_verifying); }
   // Returns whether it waits for the particular devices that it has asked.
   bool IsCollecting() const {

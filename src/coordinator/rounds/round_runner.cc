@@ -503,13 +503,10 @@ void RoundRunner::TrimAcceptedRounds() {
     return (round->attempt.replies.GetPendingSlots() & ~round->attempt.failed_slots) == 0 &&
            !round->IsVerifying();
   });
-  const auto count_bytes = [](const RoundPointer& round) {
-    return 2 * round->attempt.replies.GetByteCount() + 2 * round->input.size();
-  };
   size_t byte_count = 0;
-  for (const RoundPointer& round : accepted_rounds_) byte_count += count_bytes(round);
+  for (const RoundPointer& round : accepted_rounds_) byte_count += round->CountMemoryBytes();
   while (accepted_rounds_.size() > (byte_count > kMaxAcceptedBytes ? 1 : kMaxAcceptedRoundCount)) {
-    byte_count -= count_bytes(accepted_rounds_.front());
+    byte_count -= accepted_rounds_.front()->CountMemoryBytes();
     accepted_rounds_.pop_front();
   }
 }

@@ -34,6 +34,11 @@ class RoundRunner final : private DeviceObserver {
 
   // Returns a lane index that nothing else uses.
   uint32_t AddLane() { return ++last_lane_; }
+  // Returns the lane of the rounds that complete evidence, which belong to no pass.
+  uint32_t GetEvidenceLane() {
+    if (!evidence_lane_) evidence_lane_ = AddLane();
+    return *evidence_lane_;
+  }
   // Returns the id for AddInput.
   uint64_t StartRound(RoundSpec spec);
   // Adds the next parts of the round's input: what the devices receive, and the `values` that it
@@ -108,6 +113,7 @@ class RoundRunner final : private DeviceObserver {
   std::function<void(size_t)> on_idle_link_;
   std::deque<RoundPointer> accepted_rounds_;  // Those that still expect replies, oldest first.
   uint32_t last_lane_ = RoundVerifier::kLateCheckLane;
+  std::optional<uint32_t> evidence_lane_;
   uint64_t last_round_id_ = 0;
   bool is_deadline_check_scheduled_ = false;
   bool is_review_scheduled_ = false;

@@ -67,6 +67,25 @@ class DamagingCheck final : public coding::ResultCheck {
   const bool& is_enabled_;
 };
 
+// While `is_starving`, keeps the bulk tasks instead of running them.
+class StarvingTaskRunner final : public TaskRunner {
+ public:
+  explicit StarvingTaskRunner(TaskRunner& inner) : inner_(inner) {}
+
+  size_t GetThreadCount() const override { return inner_.GetThreadCount(); }
+  void SubmitTask(ComputeTask task) override {
+    if (is_starving && task.is_bulk) return starved_tasks.push_back(std::move(task));
+    inner_.SubmitTask(std::move(task));
+  }
+  void CancelTasks(uint32_t lane) override { inner_.CancelTasks(lane); }
+
+  bool is_starving = false;
+  std::vector<ComputeTask> starved_tasks;
+
+ private:
+  TaskRunner& inner_;
+};
+
 // A round of the gate and up matrix of `tiny`, with six tiles and groups of one row.
 class RoundRunnerTest : public ::testing::Test {
  protected:
@@ -204,7 +223,8 @@ class RoundRunnerTest : public ::testing::Test {
   testing::Scheduler scheduler_{1};
   testing::SimulatedLoop loop_{scheduler_, 0};
   ThreadPool pool_{1};
-  testing::SimulatedTaskRunner tasks_{scheduler_, loop_, pool_, {1us, 1us}};
+  testing::SimulatedTaskRunner inner_tasks_{scheduler_, loop_, pool_, {1us, 1us}};
+  StarvingTaskRunner tasks_{inner_tasks_};
   ScriptedDevices transport_;
   std::vector<SlotRecord> records_{14};
   DevicePool devices_{loop_, transport_, model_, code_, [](uint32_t, uint32_t) {}};
@@ -576,6 +596,28 @@ TEST_F(RoundRunnerTest, AcceptedRoundDoesNotFailAfterDamageInALateCheck) {
   scheduler_.RunFor(1s);
   EXPECT_FALSE(has_failed_);
   EXPECT_THAT(accused_slots_, ElementsAre(10));
+}
+
+TEST_F(RoundRunnerTest, StarvedLateChecksHoldALimitedNumberOfRoundsAndThenResume) {
+  const auto run_round = [&](int64_t late_error) {
+    StartRound();
+    const coding::SlotMask late_slot = coding::MakeSlotMask(GetFirstSlot());
+    for (int count = 0; count < 100 && !is_accepted_; ++count) {
+      AnswerRequests(~late_slot);
+      scheduler_.RunFor(100ms);
+    }
+    ASSERT_TRUE(is_accepted_);
+    AnswerRequests(late_slot, kRowCount, late_error);
+  };
+  tasks_.is_starving = true;
+  for (size_t count = 0; count < 2 * RoundVerifier::kMaxLateCheckRoundCount; ++count) run_round(0);
+  EXPECT_EQ(tasks_.starved_tasks.size(), RoundVerifier::kMaxLateCheckRoundCount * kRowCount);
+  tasks_.is_starving = false;
+  for (ComputeTask& task : std::exchange(tasks_.starved_tasks, {}))
+    tasks_.SubmitTask(std::move(task));
+  run_round(1);
+  scheduler_.RunFor(1s);
+  EXPECT_EQ(accused_slots_.size(), 1);
 }
 
 TEST_F(RoundRunnerTest, CancelledRoundRunsNoCallback) {

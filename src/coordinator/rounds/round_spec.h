@@ -35,6 +35,10 @@ struct MergePlan {
   double parity_cost = 0;  // 0 if it is unknown.
 };
 
+using EvidenceCallback = std::function<void(Result<coding::Evidence>)>;
+// Adds what a round's own replies do not show. Calls `on_done` once, on the loop.
+using EvidenceCompleter = std::function<void(coding::Evidence evidence, EvidenceCallback on_done)>;
+
 // What to compute in one round. Its input rows form *groups*, each of which is decoded by itself.
 //
 // A group is *consumed* as soon as its result passes the secret check. The round is *accepted* when
@@ -68,10 +72,11 @@ struct RoundSpec {
   // `shard_row_count` of each segment are set. That count rises from call to call.
   std::function<void(size_t group_index, RoundResult result, size_t shard_row_count)> preview;
 
-  // The rest runs on the loop. These two serve evidence, also after the round has ended. The second
-  // returns whether the memory behind the check and the description is intact.
+  // The rest runs on the loop. These three serve evidence, also after the round has ended. The
+  // second returns whether the memory behind the check and the description is intact.
   std::function<coding::RoundDescription()> describe_round;
   std::function<bool()> verify_sources = [] { return true; };
+  EvidenceCompleter complete_evidence;  // Optional.
   // Follows each call of `preview`, unless that was the last. It must not end the round.
   std::function<void(size_t group_index)> on_previewed;
   // Optional. Follows each call of `consume`, and for the last group `on_accepted` may precede it.

@@ -1,6 +1,7 @@
 #include "coordinator/rounds/round_verifier.h"
 
 #include <iterator>
+#include <set>
 
 namespace codedlm::coordinator {
 namespace {
@@ -29,6 +30,7 @@ struct RoundVerifier::Verification {
   uint32_t quorum_size = 0;
   uint32_t end_tile = 0;
   bool collects = false;
+  bool is_late = false;
   // Those of the previewed tiles come first.
   std::vector<coding::SharePiece> pieces;
   size_t preview_piece_count = 0;
@@ -49,7 +51,7 @@ void RoundVerifier::StartVerifications(const std::shared_ptr<Round>& round) {
       continue;
     const bool has_changed = replies.GetArrivalCount(index) != group.verified_arrival_count ||
                              (!group.is_accepted && excluded_slots != group.verified_exclusions);
-    if (!has_changed) continue;
+    if (!has_changed || (group.is_accepted && !HasRoomForLateCheck(round))) continue;
     const bool collects = replies.HasReplies(
         index, share_count, group.is_consumed ? devices_.GetQuorumSize() : 0, excluded_slots);
     const uint32_t first_tile = group.result.previewed_tile_count;
@@ -60,6 +62,14 @@ void RoundVerifier::StartVerifications(const std::shared_ptr<Round>& round) {
     if (collects || end_tile > first_tile)
       StartVerification(round, index, end_tile > first_tile ? end_tile : 0, collects);
   }
+}
+
+bool RoundVerifier::HasRoomForLateCheck(const std::shared_ptr<Round>& round) const {
+  const std::set rounds(late_checked_rounds_.begin(), late_checked_rounds_.end());
+  size_t byte_count = 0;
+  for (const std::shared_ptr<Round>& other : rounds) byte_count += other->CountMemoryBytes();
+  return rounds.contains(round) ||
+         (rounds.size() < kMaxLateCheckRoundCount && byte_count < kMaxLateCheckBytes);
 }
 
 void RoundVerifier::StartVerification(const std::shared_ptr<Round>& round, size_t group_index,
@@ -73,7 +83,9 @@ void RoundVerifier::StartVerification(const std::shared_ptr<Round>& round, size_
                                                   .excluded_slots = devices_.GetExcludedSlots(),
                                                   .quorum_size = devices_.GetQuorumSize(),
                                                   .end_tile = end_tile,
-                                                  .collects = collects});
+                                                  .collects = collects,
+                                                  .is_late = group.is_accepted});
+  if (verification->is_late) late_checked_rounds_.push_back(round);
   const std::vector<coding::SharePiece>& pieces = round->attempt.replies.GetPieces(group_index);
   const coding::TileMask preview_tiles = (coding::MakeSlotMask(end_tile) - 1) &
                                          -coding::MakeSlotMask(group.result.previewed_tile_count);
@@ -135,6 +147,8 @@ void RoundVerifier::EndVerification(Verification& verification) {
   const std::shared_ptr<Round>& round = verification.round;
   RoundGroup& group = round->groups[verification.group_index];
   group.is_verifying = false;
+  if (verification.is_late)
+    late_checked_rounds_.erase(std::ranges::find(late_checked_rounds_, round));
   if (!verification.collects) {
     group.is_previewing = verification.has_preview;
     // The callback takes what the task has written, before the next task writes more.
@@ -170,9 +184,10 @@ void RoundVerifier::AccuseDevice(Round& round, const RoundGroup& group,
   RenewDecoders();
   const uint32_t row_count =
       spec.request.has_cache() ? spec.request.cache().row_count() : group.rows.row_count;
-  accuser_.AccuseDevice(coding::MakeEvidence(devices_.GetCode(), model_digest_,
-                                             spec.describe_round(), row_count,
-                                             round.GetInput(group), tile, generation));
+  accuser_.AccuseDevice(
+      coding::MakeEvidence(devices_.GetCode(), model_digest_, spec.describe_round(), row_count,
+                           round.GetInput(group), tile, generation),
+      spec.complete_evidence);
 }
 
 }  // namespace codedlm::coordinator

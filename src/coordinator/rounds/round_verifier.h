@@ -18,6 +18,10 @@ class RoundVerifier {
  public:
   // The tasks that check replies to accepted rounds belong to no pass.
   static constexpr uint32_t kLateCheckLane = 0;
+  // Each of those tasks keeps its round in memory. Beyond these limits, a late reply is not
+  // checked.
+  static constexpr size_t kMaxLateCheckRoundCount = 64;
+  static constexpr size_t kMaxLateCheckBytes = 24 << 20;
 
   // Runs on the loop. If the verdict is the group's first with is_checked, it has been consumed.
   using VerdictHandler = std::function<void(const std::shared_ptr<Round>& round, size_t group_index,
@@ -48,6 +52,7 @@ class RoundVerifier {
 
   struct Verification;
 
+  bool HasRoomForLateCheck(const std::shared_ptr<Round>& round) const;
   // Previews the tiles up to `end_tile`, if that is positive, and with `collects` judges the group.
   void StartVerification(const std::shared_ptr<Round>& round, size_t group_index, uint32_t end_tile,
                          bool collects);
@@ -66,6 +71,7 @@ class RoundVerifier {
   Digest model_digest_;
   VerdictHandler on_verdict_;
   std::vector<ThreadCollector> collectors_;
+  std::vector<std::shared_ptr<Round>> late_checked_rounds_;  // One entry for each task.
   uint64_t collector_epoch_ = 1;
   uint64_t wrong_share_count_ = 0;
 };

@@ -285,11 +285,7 @@ void PromiseChecker::CheckEvidence(const coding::Evidence& evidence, bool has_de
   const std::string summary = coding::SummarizeEvidence(evidence);
   if (!has_device_lied) ReportViolation("P5", "an honest device is accused: " + summary);
   const Status verdict = coding::VerifyEvidence(evidence, model_).GetStatus();
-  // The offline check computes the right cache blocks, which a liar may never have been given.
-  const bool may_have_wrong_blocks =
-      has_miscomputation_ && std::holds_alternative<coding::CacheRoundDescription>(evidence.round);
-  if (!verdict.IsOk() && !may_have_wrong_blocks)
-    ReportViolation("P5", verdict.AddContext(summary).GetMessage());
+  if (!verdict.IsOk()) ReportViolation("P5", verdict.AddContext(summary).GetMessage());
   accused_devices_.emplace(evidence.accused_slot, evidence.accused_generation);
 }
 
