@@ -11,12 +11,15 @@
 #include "client/station_client.h"
 #include "client/terminal_text.h"
 #include "station/certificates.h"
+#include "store/key_value_store.h"
 
 namespace codedlm::admin {
 namespace {
 
 constexpr auto kIndexTimeout = std::chrono::minutes(5);
 constexpr auto kIndexPollPeriod = std::chrono::milliseconds(100);
+
+using StationCopies = std::vector<const LibraryCopy*>;  // By coordinator id.
 
 // A store that the threads of all stations use.
 struct SharedLibraryStore {
@@ -38,7 +41,7 @@ bool HasLibraryRequests(const proto::LibraryMessage& message) {
 }
 
 // Returns once both copies have the same complete revision.
-Status ExchangeLibrary(client::StationClient& client, SharedLibraryStore& shared) {
+Status ExchangeLibrary(const client::StationClient& client, SharedLibraryStore& shared) {
   proto::LibraryMessage reply;
   // A request of either side is answered within two messages.
   for (int idle_call_count = 0; idle_call_count < 3; ++idle_call_count) {
@@ -46,7 +49,7 @@ Status ExchangeLibrary(client::StationClient& client, SharedLibraryStore& shared
     CODEDLM_ASSIGN_OR_RETURN(const auto message, shared.store.ExchangeMessage(reply));
     lock.unlock();
     CODEDLM_ASSIGN_OR_RETURN(reply,
-                             ParseLibraryReply(client.FetchJson(MakeLibraryRequest(message))));
+                             ParseLibraryReply(client.FetchJsonOnce(MakeLibraryRequest(message))));
     if (reply.version() == message.version() && !HasLibraryRequests(reply) &&
         !HasLibraryRequests(message) && idle_call_count > 0) {
       return {};
@@ -57,34 +60,62 @@ Status ExchangeLibrary(client::StationClient& client, SharedLibraryStore& shared
                    "a part of the library is damaged in both copies; add its document again");
 }
 
-Status WaitForLibraryIndex(client::StationClient& client, SharedLibraryStore& shared,
-                           uint64_t revision) {
+// Succeeds once one of `copies` serves `revision`, and none an earlier one. A coordinator that
+// gives an error serves no search; it may be down, have no store, or be indexing.
+Status WaitForLibraryIndex(const StationCopies& copies, uint64_t revision) {
   const auto deadline = std::chrono::steady_clock::now() + kIndexTimeout;
+  std::string reason;
   for (; std::chrono::steady_clock::now() < deadline;
        std::this_thread::sleep_for(kIndexPollPeriod)) {
-    const Result<Json> summary = client.FetchJson({.path = "/v1/library"});
-    if (summary.IsOk() && GetMember(*summary, "revision") >= revision) return {};
-    // The coordinator that received the revision may have failed before it passed it on. One that
-    // is still indexing may not reply in time, so an error is not final.
-    if (summary.IsOk()) {
-      static_cast<void>(ExchangeLibrary(client, shared));
-    } else if (!client.FetchJson({.path = "/v1/peers"}).IsOk()) {
-      // The station is down, or has no store and so serves no search. The exchange needs no store.
-      return ExchangeLibrary(client, shared);
+    bool is_served = false;
+    bool is_outdated = false;
+    bool is_indexing = false;
+    for (const LibraryCopy* copy : copies) {
+      if (!copy->status.IsOk()) continue;
+      const Result<Json> summary = copy->client->FetchJsonOnce({.path = "/v1/library"});
+      if (summary.IsOk()) {
+        (GetMember(*summary, "revision") >= revision ? is_served : is_outdated) = true;
+      } else if (copy->client->FetchJsonOnce({.path = "/v1/revision"}).IsOk()) {
+        is_indexing = true;
+        reason = ": " + summary.GetStatus().GetMessage();
+      }
     }
+    if (!is_outdated && (is_served || !is_indexing)) return {};
   }
-  return MakeError(StatusCode::kUnavailable, "it has the library, but has not indexed it yet");
+  return MakeError(StatusCode::kUnavailable, "it has the library, but has not indexed it yet{}",
+                   reason);
 }
 
-Status SynchronizeStationLibrary(const LibraryCopy& copy, SharedLibraryStore& shared,
+// The copies fetch the revision from each other meanwhile, so little is sent twice. Succeeds if a
+// majority of the voters has it, so that it outlasts the loss of a coordinator.
+Status SynchronizeStationLibrary(const StationCopies& copies, SharedLibraryStore& shared,
                                  bool waits_for_index) {
-  CODEDLM_RETURN_IF_ERROR(copy.status);
-  client::StationClient client = *copy.client;
-  CODEDLM_RETURN_IF_ERROR(ExchangeLibrary(client, shared));
+  StationCopies latest_first = copies;
+  std::ranges::stable_sort(latest_first, std::greater(),
+                           [](const LibraryCopy* copy) { return copy->manifest.version; });
+  const auto voters = std::span(copies).first(store::GetVoterCount(copies.size()));
+  size_t confirmed_count = 0;
+  std::vector<std::string> errors;
+  for (const LibraryCopy* copy : latest_first) {
+    const Status status =
+        copy->status.IsOk() ? ExchangeLibrary(*copy->client, shared) : copy->status;
+    if (status.IsOk()) {
+      confirmed_count += std::ranges::count(voters, copy);
+    } else {
+      errors.push_back(status.GetMessage());
+    }
+  }
+  if (confirmed_count <= voters.size() / 2)
+    return MakeError(StatusCode::kUnavailable, "{}", fmt::join(errors, "; "));
+  if (!waits_for_index) return {};
   std::unique_lock lock(shared.mutex);
   const uint64_t revision = shared.store.GetManifest().content.revision();
+  for (const std::string& error : errors) {
+    fmt::print("A coordinator of {} lacks the library: {}\n", copies.front()->station_name,
+               client::ReplaceControlCharacters(error));
+  }
   lock.unlock();
-  return waits_for_index ? WaitForLibraryIndex(client, shared, revision) : Status();
+  return WaitForLibraryIndex(copies, revision);
 }
 
 }  // namespace
@@ -145,7 +176,7 @@ Status LibraryEditor::KeepRevision(const std::string& revision_id) {
     const TemporaryDirectory directory;
     library::LibraryStore source(directory.GetPath(), SharePublicKey(cooperative_.GetRegistry()));
     SharedLibraryStore shared{source};
-    CODEDLM_RETURN_IF_ERROR(SynchronizeStationLibrary(*kept, shared, /*waits_for_index=*/false));
+    CODEDLM_RETURN_IF_ERROR(ExchangeLibrary(*kept->client, shared));
     for (const Digest& digest : kept->manifest.part_digests) {
       CODEDLM_ASSIGN_OR_RETURN(parts.emplace_back(), source.ReadPart(digest));
     }
@@ -201,20 +232,15 @@ Status LibraryEditor::SynchronizeLibrary() {
 
 std::map<std::string, Status> LibraryEditor::ExchangeWithStations(
     const std::vector<LibraryCopy>& copies, bool waits_for_index) {
-  // A coordinator with a new disk may not have its station's revision yet.
-  std::map<std::string, const LibraryCopy*> latest_copies;
+  std::map<std::string, StationCopies> copies_by_station;
   for (const LibraryCopy& copy : copies) {
-    if (copy.station_name.empty()) continue;
-    const LibraryCopy*& latest = latest_copies.try_emplace(copy.station_name, &copy).first->second;
-    if (copy.status.IsOk() &&
-        (!latest->status.IsOk() || copy.manifest.version > latest->manifest.version))
-      latest = &copy;
+    if (!copy.station_name.empty()) copies_by_station[copy.station_name].push_back(&copy);
   }
   SharedLibraryStore shared{store_};
   std::map<std::string, std::future<Status>> calls;
-  for (const auto& [name, copy] : latest_copies) {
-    calls[name] = std::async(std::launch::async, SynchronizeStationLibrary, std::cref(*copy),
-                             std::ref(shared), waits_for_index);
+  for (const auto& [name, station_copies] : copies_by_station) {
+    calls[name] = std::async(std::launch::async, SynchronizeStationLibrary,
+                             std::cref(station_copies), std::ref(shared), waits_for_index);
   }
   std::map<std::string, Status> outcomes;
   for (auto& [name, call] : calls) outcomes[name] = call.get();

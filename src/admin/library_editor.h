@@ -25,7 +25,7 @@ class LibraryEditor {
   // directory from a backup deletes no document.
   Status ChangeDocuments(const std::vector<library::DocumentText>& added_documents,
                          const std::vector<std::string>& removed_names);
-  // Exchanges the library with one coordinator of each station, and prints the result. Fails if no
+  // Exchanges the library with the coordinators of each station, and prints the result. Fails if no
   // station has the revision afterwards, although the cooperative has one.
   Status SynchronizeLibrary();
   // Signs a revision that has the documents of the copy with `revision_id`, a result of

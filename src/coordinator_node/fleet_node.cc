@@ -4,9 +4,13 @@
 
 #include "api/continuation.h"
 #include "station/certificates.h"
+#include "store/key_value_store.h"
 
 namespace codedlm::coordinator_node {
 namespace {
+
+// The store refuses requests below 256 MiB, and its write-ahead log grows in files of 64 MB.
+constexpr uint64_t kLibraryReservedDiskBytes = uint64_t{384} << 20;
 
 enum FleetChannel : uint8_t {
   kJobChannel,
@@ -95,9 +99,11 @@ Status FleetNode::ConnectLibrary(const station::CoordinatorConfig& config,
   if (!registry_) return {};
   CODEDLM_ASSIGN_OR_RETURN(auto public_key, station::ReadPublicKey(config.cooperative_key_file));
   library_worker_ = std::make_unique<WorkerPool>(loop_, 1);
-  library_ = std::make_unique<library::LibraryReplica>(
-      config.data_directory / "library", std::move(public_key), loop_, *library_worker_);
-  library_->AddTransport(coordinators);
+  library_ = std::make_unique<library::LibraryReplica>(config.data_directory / "library",
+                                                       std::move(public_key), loop_,
+                                                       *library_worker_, kLibraryReservedDiskBytes);
+  library_->AddCoordinators(coordinators, config.id,
+                            store::GetVoterCount(config.coordinators.size()));
   library_->AddTransport(channels_.GetChannel(kPeerLibraryChannel), [this](uint32_t peer_index) {
     return registry_->IsMemberStation(links_.GetPeerNames().at(peer_index));
   });

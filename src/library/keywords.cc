@@ -18,7 +18,7 @@ namespace {
 // such as "mais", "son", "ha" and "sol".
 constexpr std::string_view kStopWords =
     "a about all am an and any are as at be been but by can could did do does for from had has "
-    "have hello hi how i if in into is it its me much many my not of on or our please s should so "
+    "have hello hi how i if in into is it its me much many my not of on or our please should so "
     "some t tell than thank thanks that the their them then there these they this to us was we "
     "were what when where which who why will with would you your "
     "al como cómo con cual cuál cuales cuáles cuando cuándo cuanto cuánto cuanta cuánta de debo "
@@ -26,8 +26,8 @@ constexpr std::string_view kStopWords =
     "pero por puedo que qué se si sí sobre su sus un una y yo "
     "ao aos à às com da das devo dos e é em eu isso meu minha na nas no nos não obrigado olá onde "
     "os ou pela pelo posso quais qual quando quanto são seu sua um uma "
-    "au aux avec bonjour c ce ces cette combien comment d dans des dois du elle est et faut il j "
-    "je l les ma merci mes mon n ne nous où par pas peut pour pourquoi qu quand quel quelle "
+    "au aux avec bonjour ce ces cette combien comment dans des dois du elle est et faut il j "
+    "je l les ma merci mes mon ne nous où par pas peut pour pourquoi qu quand quel quelle "
     "quelles quels qui quoi sont sur une vous";
 
 // Each plural ending and its singular.
@@ -62,6 +62,16 @@ bool IsWordCharacter(utf8proc_int32_t code_point) {
   return category >= UTF8PROC_CATEGORY_LU && category <= UTF8PROC_CATEGORY_NO;
 }
 
+// Beside an apostrophe, these letters are parts of stop words. Elsewhere they name nutrients and
+// products, as in "120 kg N" and "2,4-D".
+bool IsElidedWord(std::string_view text, size_t start, size_t end) {
+  if (end != start + 1 || std::string_view("cdns").find(text[start]) == std::string_view::npos)
+    return false;
+  return std::ranges::any_of(std::array{"'", "’"}, [&](std::string_view apostrophe) {
+    return text.substr(0, start).ends_with(apostrophe) || text.substr(end).starts_with(apostrophe);
+  });
+}
+
 void AppendKeyword(std::string word, std::vector<std::string>& keywords) {
   if (word.empty() || IsStopWord(word)) return;
   if (std::ranges::any_of(word, [](uint8_t byte) { return byte >= 0x80; })) {
@@ -81,16 +91,20 @@ std::vector<std::string> ListKeywords(std::string_view text) {
       MapText(text, UTF8PROC_COMPOSE | UTF8PROC_COMPAT | UTF8PROC_CASEFOLD | UTF8PROC_IGNORE);
   std::vector<std::string> keywords;
   size_t word_start = 0;
+  const auto finish_word = [&](size_t end) {
+    if (!IsElidedWord(folded, word_start, end))
+      AppendKeyword(folded.substr(word_start, end - word_start), keywords);
+  };
   for (size_t index = 0; index < folded.size();) {
     utf8proc_int32_t code_point = 0;
     const size_t size = utf8proc_iterate(ViewBytes(folded).data() + index, -1, &code_point);
     if (!IsWordCharacter(code_point)) {
-      AppendKeyword(folded.substr(word_start, index - word_start), keywords);
+      finish_word(index);
       word_start = index + size;
     }
     index += size;
   }
-  AppendKeyword(folded.substr(word_start), keywords);
+  finish_word(folded.size());
   return keywords;
 }
 

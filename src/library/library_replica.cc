@@ -34,8 +34,10 @@ class LibraryReplica::Link final : public TransportHandler {
   void SendMessage(uint32_t peer_index, proto::LibraryMessage message) {
     const auto peer = peers_.find(peer_index);
     if (peer == peers_.end() || !IsMember(peer_index)) return;
-    peer->second.sent_version = replica_.snapshot_->version;
-    message.set_version(replica_.snapshot_->version);
+    const Snapshot& snapshot = *replica_.snapshot_;
+    peer->second.sent_versions = {snapshot.version, snapshot.indexed_version};
+    message.set_version(snapshot.version);
+    message.set_indexed_version(snapshot.indexed_version);
     transport_.SendFrame(peer_index, {message.SerializeAsString()});
   }
 
@@ -60,21 +62,29 @@ class LibraryReplica::Link final : public TransportHandler {
 
 LibraryReplica::LibraryReplica(const std::filesystem::path& directory,
                                std::shared_ptr<EVP_PKEY> public_key, EventLoop& loop,
-                               TaskRunner& worker)
+                               TaskRunner& worker, uint64_t reserved_disk_bytes)
     : loop_(loop),
       worker_(worker),
       index_(directory),
       disk_(std::make_shared<DiskState>()),
       timer_(loop, kTickPeriod, [this] { RunTick(); }) {
-  RunOnDisk([directory, public_key = std::move(public_key)](
-                DiskState& disk) { disk.store.emplace(directory, public_key); },
-            [this] { RunTick(); });
+  RunOnDisk(
+      [directory, reserved_disk_bytes, public_key = std::move(public_key)](DiskState& disk) {
+        disk.store.emplace(directory, public_key, reserved_disk_bytes);
+      },
+      [this] { RunTick(); });
 }
 
 LibraryReplica::~LibraryReplica() = default;
 
 void LibraryReplica::AddTransport(Transport& transport, PeerFilter is_member) {
   transport.SetHandler(links_.emplace_back(*this, transport, std::move(is_member)));
+}
+
+void LibraryReplica::AddCoordinators(Transport& transport, uint32_t own_id, uint32_t voter_count) {
+  own_id_ = own_id;
+  voter_count_ = voter_count;
+  AddTransport(transport, /*is_member=*/{});
 }
 
 void LibraryReplica::ExchangeMessage(proto::LibraryMessage message,
@@ -88,15 +98,30 @@ void LibraryReplica::ExchangeMessage(proto::LibraryMessage message,
             });
 }
 
+// One voter of any majority has each confirmed revision. A former revision is served during an
+// update only until another coordinator has indexed the later one.
+bool LibraryReplica::IsIndexCurrent() const {
+  if (!snapshot_ || snapshot_->has_damaged_manifest ||
+      (snapshot_->indexed_version.empty() && !snapshot_->version.empty())) {
+    return false;
+  }
+  uint32_t known_voter_count = own_id_ < voter_count_ ? 1 : 0;
+  for (const Link& link : links_) {
+    if (!link.IsLocal()) continue;
+    for (const auto& [id, peer] : link.GetPeers()) {
+      const bool is_index_behind = snapshot_->indexed_version != snapshot_->version &&
+                                   peer.indexed_version > snapshot_->indexed_version;
+      if (HasLaterRevision(peer) || is_index_behind) return false;
+      known_voter_count += id < voter_count_ && peer.version ? 1 : 0;
+    }
+  }
+  return known_voter_count > voter_count_ / 2;
+}
+
 Result<std::optional<PassageIndex>> LibraryReplica::GetIndex() const {
-  const auto has_later_revision = [&](const Link& link) {
-    return link.IsLocal() && std::ranges::any_of(link.GetPeers(), [&](const auto& peer) {
-             return HasLaterRevision(peer.second);
-           });
-  };
-  if (!snapshot_ || (snapshot_->indexed_version.empty() && !snapshot_->version.empty()) ||
-      std::ranges::any_of(links_, has_later_revision)) {
-    return MakeError(StatusCode::kUnavailable, "the coordinator is loading the library");
+  if (!IsIndexCurrent()) {
+    return MakeError(StatusCode::kUnavailable, "the coordinator is loading the library{}{}",
+                     index_error_.IsOk() ? "" : ": ", index_error_.GetMessage());
   }
   return snapshot_->version.empty() ? std::nullopt : std::optional(index_);
 }
@@ -114,7 +139,8 @@ void LibraryReplica::RunOnDisk(std::function<void(DiskState&)> work, EventLoop::
                           [disk = disk_, snapshot, work = std::move(work)](size_t) {
                             work(*disk);
                             *snapshot = {disk->store->GetManifest().version,
-                                         disk->store->HasMissingParts(), disk->indexed_version,
+                                         disk->store->HasMissingParts(),
+                                         disk->store->HasDamagedManifest(), disk->indexed_version,
                                          disk->store->GetConflictingVersions()};
                           },
                       .on_done = guard_.WrapCallback([this, snapshot, done = std::move(on_done)] {
@@ -132,7 +158,8 @@ void LibraryReplica::RunTick() {
   if (!snapshot_) return;
   for (Link& link : links_) {
     for (const auto& [peer_index, peer] : link.GetPeers()) {
-      if (peer.sent_version.value_or("") != snapshot_->version) link.SendMessage(peer_index, {});
+      if (peer.sent_versions != std::pair(snapshot_->version, snapshot_->indexed_version))
+        link.SendMessage(peer_index, {});
     }
   }
   if (!is_merging_ && (source_.first == nullptr || loop_.GetTime() >= source_deadline_))
@@ -149,7 +176,8 @@ void LibraryReplica::UpdateIndex(bool deletes_index) {
   RunOnDisk(
       [index = index_, status, deletes_index](DiskState& disk) {
         if (!deletes_index) *status = index.UpdateIndex(*disk.store);
-        if (deletes_index || status->GetCode() == StatusCode::kCorruption) {
+        if (deletes_index || status->GetCode() == StatusCode::kCorruption ||
+            status->GetCode() == StatusCode::kResourceExhausted) {
           disk.indexed_version.clear();
           index.DeleteIndex();
           *status = index.UpdateIndex(*disk.store);
@@ -159,9 +187,14 @@ void LibraryReplica::UpdateIndex(bool deletes_index) {
       },
       [this, status] {
         is_indexing_ = false;
-        if (status->IsOk()) return spdlog::info("indexed the library {}", snapshot_->version);
-        spdlog::warn("cannot index the library: {}", status->GetMessage());
-        next_index_time_ = loop_.GetTime() + kReplyTimeout;
+        index_error_ = *status;
+        if (status->IsOk()) {
+          spdlog::info("indexed the library {}", snapshot_->version);
+        } else {
+          spdlog::warn("cannot index the library: {}", status->GetMessage());
+          next_index_time_ = loop_.GetTime() + kReplyTimeout;
+        }
+        RunTick();
       });
 }
 
@@ -228,6 +261,7 @@ void LibraryReplica::ServeRequest(Link& link, uint32_t peer_index, proto::Librar
 void LibraryReplica::HandleMessage(Link& link, uint32_t peer_index, proto::LibraryMessage message) {
   Peer& peer = link.GetPeers()[peer_index];
   peer.version = message.version();
+  peer.indexed_version = message.indexed_version();
   if (!snapshot_ || !link.IsMember(peer_index)) return;
   if (message.is_reply()) {
     if (is_merging_) return;

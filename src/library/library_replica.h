@@ -24,19 +24,21 @@ class LibraryReplica {
 
   // `worker` runs one task at a time, which may block, and must end before `loop` does.
   LibraryReplica(const std::filesystem::path& directory, std::shared_ptr<EVP_PKEY> public_key,
-                 EventLoop& loop, TaskRunner& worker);
+                 EventLoop& loop, TaskRunner& worker, uint64_t reserved_disk_bytes = 0);
   ~LibraryReplica();
 
-  // Becomes the handler of `transport`, and ignores the peers that `is_member` refuses. Without
-  // `is_member`, the peers are the coordinators of this station.
-  void AddTransport(Transport& transport, PeerFilter is_member = {});
+  // Becomes the handler of `transport`, and ignores the stations that `is_member` refuses.
+  void AddTransport(Transport& transport, PeerFilter is_member);
+  // Becomes the handler of `transport`, which leads to the other coordinators of this station. A
+  // command confirms a revision once a majority of the first `voter_count` has it.
+  void AddCoordinators(Transport& transport, uint32_t own_id, uint32_t voter_count);
 
   // As LibraryStore::ExchangeMessage.
   void ExchangeMessage(proto::LibraryMessage message,
                        std::function<void(Result<proto::LibraryMessage>)> on_done);
 
-  // Returns nullopt if there is no library. Fails with kUnavailable until the index is usable, and
-  // while another coordinator of this station has a later revision that does not conflict.
+  // Returns nullopt if there is no library. Fails with kUnavailable unless the index is usable, and
+  // is known to be at least as recent as any confirmed revision that does not conflict.
   Result<std::optional<PassageIndex>> GetIndex() const;
   // Builds the index again if `error`, which came from PassageIndex, means that it is damaged.
   void ReportIndexError(const Status& error);
@@ -49,20 +51,23 @@ class LibraryReplica {
   struct Snapshot {
     std::string version;
     bool has_missing_parts = false;
+    bool has_damaged_manifest = false;
     std::string indexed_version;  // Empty while the index is not usable.
     std::set<std::string> conflicting_versions;
   };
 
   struct Peer {
-    std::optional<std::string> version;  // Null until it has sent one, which 0.4.0 never does.
-    std::optional<std::string> sent_version;
-    TimePoint request_time;  // Of the last request to it.
+    std::optional<std::string> version;  // Null until it has sent one.
+    std::string indexed_version;
+    std::optional<std::pair<std::string, std::string>> sent_versions;  // Installed and indexed.
+    TimePoint request_time;                                            // Of the last request to it.
     bool is_being_served = false;
   };
 
   // Runs `work` on the worker, and then updates snapshot_ and runs `on_done` on the loop.
   void RunOnDisk(std::function<void(DiskState&)> work, EventLoop::Task on_done);
   bool HasLaterRevision(const Peer& peer) const;
+  bool IsIndexCurrent() const;
   void RunTick();
   void UpdateIndex(bool deletes_index);
   void SelectSource();
@@ -78,6 +83,9 @@ class LibraryReplica {
   std::optional<Snapshot> snapshot_;  // Null until the directory has been read.
   std::list<Link> links_;
   std::pair<const Link*, uint32_t> source_;  // The peer that owes a reply, or a null link.
+  uint32_t own_id_ = 0;
+  uint32_t voter_count_ = 1;
+  Status index_error_;  // Of the last update.
   TimePoint source_deadline_;
   TimePoint next_index_time_;
   bool is_indexing_ = false;

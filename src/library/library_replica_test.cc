@@ -23,8 +23,12 @@ class LibraryReplicaTest : public ::testing::Test, protected LibraryFixture {
           worker(test.scheduler_, loop, test.pool_, {}),
           transport(test.network_.CreateTransport(loop, {"peers", "peers", {.index = id}})),
           replica(test.directories_[id].GetPath(), test.key, loop, worker) {
-      replica.AddTransport(*transport,
-                           [&test](uint32_t peer) { return peer != test.outsider_id_; });
+      if (test.is_one_station_) {
+        replica.AddCoordinators(*transport, id, /*voter_count=*/3);
+      } else {
+        replica.AddTransport(*transport,
+                             [&test](uint32_t peer) { return peer != test.outsider_id_; });
+      }
     }
 
     testing::SimulatedLoop loop;
@@ -64,6 +68,7 @@ class LibraryReplicaTest : public ::testing::Test, protected LibraryFixture {
   std::array<TemporaryDirectory, 3> directories_;
   std::array<std::optional<Coordinator>, 3> coordinators_;
   uint32_t outsider_id_ = 3;
+  bool is_one_station_ = false;
 };
 
 TEST_F(LibraryReplicaTest, LatestRevisionReachesACoordinatorThroughAnother) {
@@ -91,13 +96,85 @@ TEST_F(LibraryReplicaTest, PausedSourceIsReplacedAndAnOutsiderGetsNothing) {
   EXPECT_TRUE(WaitForWord(2, "rust"));
 }
 
+TEST_F(LibraryReplicaTest, CoordinatorThatMissedARevisionNeverServesItsOwn) {
+  is_one_station_ = true;
+  SignRevision("rust", 2);
+  SignRevision("blight", 1);
+  StartCoordinator(2);
+  EXPECT_FALSE(WaitForWord(2, "rust"));
+  StartCoordinator(1);
+  for (int step = 0; step < 10'000 && !HasWord(2, "blight"); ++step) {
+    ASSERT_FALSE(HasWord(2, "rust"));
+    scheduler_.RunFor(std::chrono::milliseconds(1));
+  }
+  EXPECT_TRUE(HasWord(2, "blight"));
+}
+
+TEST_F(LibraryReplicaTest, OnlyAnIntactCopyReportsAnEmptyLibrary) {
+  is_one_station_ = true;
+  ASSERT_TRUE(WriteFileAtomically(directories_[0].GetPath() / "manifest", {ViewBytes("x")}).IsOk());
+  for (uint32_t id = 0; id < 2; ++id) StartCoordinator(id);
+  scheduler_.RunFor(seconds(5));
+  EXPECT_FALSE(coordinators_[0]->replica.GetIndex().IsOk());
+  EXPECT_TRUE(coordinators_[1]->replica.GetIndex().IsOk());
+}
+
+TEST_F(LibraryReplicaTest, NoBitFlipInTheIndexChangesAResult) {
+  SignDocuments({{"a.txt", {"atrazine dose"}}, {"b.txt", {"paraquat dose"}}, {"c.txt", {"lime"}}});
+  const PassageIndex index(directory.GetPath());
+  ASSERT_TRUE(index.UpdateIndex(store).IsOk());
+  const std::filesystem::path path = directory.GetPath() / "index-2.sqlite";
+  const Bytes bytes = *ReadFile(path);
+  const File file = *File::OpenForUpdate(path);
+  size_t error_count = 0;
+  for (size_t offset = 0; offset < bytes.size(); ++offset) {
+    if (bytes[offset] == 0) continue;
+    ASSERT_TRUE(
+        file.WriteBytes(offset, std::array<uint8_t, 1>{static_cast<uint8_t>(bytes[offset] ^ 2)})
+            .IsOk());
+    const Result<SearchResult> result = index.SearchPassages("paraquat dose", 1);
+    if (result.IsOk()) {
+      ASSERT_EQ(result->passages.size(), 1) << offset;
+      ASSERT_EQ(result->passages[0].document_name, "b.txt") << offset;
+    } else {
+      ASSERT_EQ(result.GetStatus().GetCode(), StatusCode::kCorruption) << offset;
+      ++error_count;
+    }
+    ASSERT_TRUE(file.WriteBytes(offset, ByteView(bytes).subspan(offset, 1)).IsOk());
+  }
+  EXPECT_GT(error_count, 100);
+}
+
+TEST_F(LibraryReplicaTest, RemovedWordsAndFormerIndexesLeaveTheDisk) {
+  const PassageIndex index(directory.GetPath());
+  ASSERT_TRUE(
+      WriteFileAtomically(directory.GetPath() / "index-1.sqlite", {ViewBytes("91800")}).IsOk());
+  SignDocuments({{"a.txt", {"debt 91800"}}, {"b.txt", {"lime"}}});
+  ASSERT_TRUE(index.UpdateIndex(store).IsOk());
+  SignDocuments({{"b.txt", {"lime"}}});
+  ASSERT_TRUE(index.UpdateIndex(store).IsOk());
+  EXPECT_EQ(index.SearchPassages("lime", 1)->passages.size(), 1);
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory.GetPath())) {
+    if (!entry.is_regular_file()) continue;
+    EXPECT_EQ(ViewText(*ReadFile(entry.path())).find("91800"), std::string::npos) << entry.path();
+  }
+}
+
+TEST_F(LibraryReplicaTest, LetterOfANutrientIsAKeyword) {
+  SignDocuments({{"a.txt", {"P dose: it's 40"}}, {"b.txt", {"N dose: 120"}}, {"c.txt", {"d'eau"}}});
+  const PassageIndex index(directory.GetPath());
+  ASSERT_TRUE(index.UpdateIndex(store).IsOk());
+  EXPECT_EQ(index.SearchPassages("What's the N dose?", 1)->passages.at(0).document_name, "b.txt");
+  EXPECT_TRUE(index.SearchPassages("2,4-D or S", 1)->passages.empty());
+}
+
 TEST_F(LibraryReplicaTest, DamagedPartAndIndexAreReplaced) {
   SignRevision("rust", 0);
   std::filesystem::copy(directories_[0].GetPath(), directories_[1].GetPath(),
                         std::filesystem::copy_options::recursive);
   const std::string garbage(5000, 'x');
   for (const auto& path : {ListReadableEntries(directories_[1].GetPath() / "parts")[0],
-                           directories_[1].GetPath() / "index-1.sqlite"}) {
+                           directories_[1].GetPath() / "index-2.sqlite"}) {
     ASSERT_TRUE(WriteFileAtomically(path, {ViewBytes(garbage)}).IsOk());
   }
   StartCoordinator(1);
@@ -112,7 +189,7 @@ TEST_F(LibraryReplicaTest, FormerIndexIsNotServedAfterItsUpdateHasFailed) {
   StartCoordinator(1);
   ASSERT_TRUE(WaitForWord(1, "rust"));
   {
-    auto writer = SqliteDatabase::Open(directories_[1].GetPath() / "index-1.sqlite", false);
+    auto writer = SqliteDatabase::Open(directories_[1].GetPath() / "index-2.sqlite", false);
     ASSERT_TRUE(writer->RunScript("BEGIN IMMEDIATE").IsOk());
     SignRevision("blight", 0);
     StartCoordinator(0);

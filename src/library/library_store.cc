@@ -76,8 +76,11 @@ proto::LibraryManifest::Document EncodeDocument(const std::string& name,
   return document;
 }
 
-LibraryStore::LibraryStore(std::filesystem::path directory, std::shared_ptr<EVP_PKEY> public_key)
-    : directory_(std::move(directory)), public_key_(std::move(public_key)) {
+LibraryStore::LibraryStore(std::filesystem::path directory, std::shared_ptr<EVP_PKEY> public_key,
+                           std::optional<uint64_t> reserved_disk_bytes)
+    : directory_(std::move(directory)),
+      public_key_(std::move(public_key)),
+      reserved_disk_bytes_(reserved_disk_bytes) {
   const Result<Bytes> bytes = ReadFile(directory_ / "manifest");
   Result<Manifest> manifest =
       bytes.IsOk() ? ParseManifest(std::string(ViewText(*bytes))) : bytes.GetStatus();
@@ -86,6 +89,43 @@ LibraryStore::LibraryStore(std::filesystem::path directory, std::shared_ptr<EVP_
   if (manifest.IsOk()) installed_ = *std::move(manifest);
   for (const std::filesystem::path& path : ListReadableEntries(directory_ / "parts")) {
     if (const auto digest = ParseHexDigest(path.filename().string())) stored_parts_.insert(*digest);
+  }
+  CountPendingParts();
+}
+
+uint64_t LibraryStore::GetPartBytes(const Digest& digest) const {
+  std::error_code error;
+  const uint64_t bytes = file_size(GetPartFile(digest), error);
+  return error ? 0 : bytes;
+}
+
+Status LibraryStore::CheckDiskSpace(uint64_t bytes) const {
+  if (!reserved_disk_bytes_) return {};
+  std::error_code error;
+  const uint64_t free_bytes = space(directory_, error).available;
+  if (free_bytes >= *reserved_disk_bytes_ + bytes) return {};
+  return MakeError(
+      StatusCode::kResourceExhausted,
+      "the library needs at least {} further bytes with its index, but the disk has {} "
+      "free, of which {} are reserved for the store; remove documents",
+      bytes, free_bytes, *reserved_disk_bytes_);
+}
+
+Status LibraryStore::StorePart(const Digest& digest, const std::string& part) {
+  CODEDLM_RETURN_IF_ERROR(CreateDirectories(directory_ / "parts"));
+  const uint64_t added_bytes = installed_.part_digests.contains(digest) ? 0 : part.size();
+  CODEDLM_RETURN_IF_ERROR(
+      CheckDiskSpace(part.size() + kIndexSizeFactor * (pending_part_bytes_ + added_bytes)));
+  CODEDLM_RETURN_IF_ERROR(WriteFileAtomically(GetPartFile(digest), {ViewBytes(part)}));
+  stored_parts_.insert(digest);
+  pending_part_bytes_ += added_bytes;
+  return {};
+}
+
+void LibraryStore::CountPendingParts() {
+  pending_part_bytes_ = 0;
+  for (const Digest& digest : stored_parts_) {
+    if (!installed_.part_digests.contains(digest)) pending_part_bytes_ += GetPartBytes(digest);
   }
 }
 
@@ -132,20 +172,16 @@ Status LibraryStore::SignRevision(EVP_PKEY& signing_key,
 Result<bool> LibraryStore::MergeData(const proto::LibraryMessage& message) {
   bool has_new_data = false;
   if (!message.signed_manifest().empty()) {
-    CODEDLM_ASSIGN_OR_RETURN(Manifest manifest, ParseManifest(message.signed_manifest()));
+    CODEDLM_ASSIGN_OR_RETURN(const Manifest manifest, ParseManifest(message.signed_manifest()));
     CODEDLM_RETURN_IF_ERROR(CheckDescent(manifest));
     has_new_data =
         manifest.version > installed_.version && !pending_manifests_.contains(manifest.version);
-    if (has_new_data && pending_manifests_.size() == kMaxPendingManifestCount)
-      pending_manifests_.erase(pending_manifests_.begin());
-    if (has_new_data) pending_manifests_[manifest.version] = manifest;
+    if (has_new_data) AddPendingManifest(manifest);
   }
   for (const std::string& part : message.parts()) {
     const Digest digest = ComputeDigest(ViewBytes(part));
     if (stored_parts_.contains(digest) || !IsPartListed(digest)) continue;
-    CODEDLM_RETURN_IF_ERROR(CreateDirectories(directory_ / "parts"));
-    CODEDLM_RETURN_IF_ERROR(WriteFileAtomically(GetPartFile(digest), {ViewBytes(part)}));
-    stored_parts_.insert(digest);
+    CODEDLM_RETURN_IF_ERROR(StorePart(digest, part));
     has_new_data = true;
   }
   CODEDLM_RETURN_IF_ERROR(InstallCompleteManifest());
@@ -249,11 +285,26 @@ Status LibraryStore::InstallCompleteManifest() {
   std::erase_if(pending_manifests_,
                 [&](const auto& entry) { return !DescendsFrom(entry.second, installed_); });
   conflicting_versions_.clear();
+  DeleteUnlistedParts();
+  return {};
+}
+
+// The parts of an ancestor that did not fit would keep its correction from fitting.
+void LibraryStore::AddPendingManifest(const Manifest& manifest) {
+  if (pending_manifests_.size() == kMaxPendingManifestCount)
+    pending_manifests_.erase(pending_manifests_.begin());
+  const auto position = pending_manifests_.emplace(manifest.version, manifest).first;
+  if (CheckDiskSpace(kIndexSizeFactor * (pending_part_bytes_ + 2 * kMaxPartBytes)).IsOk()) return;
+  pending_manifests_.erase(pending_manifests_.begin(), position);
+  DeleteUnlistedParts();
+}
+
+void LibraryStore::DeleteUnlistedParts() {
   std::erase_if(stored_parts_, [&](const Digest& digest) {
     std::error_code error;
     return !IsPartListed(digest) && remove(GetPartFile(digest), error);
   });
-  return {};
+  CountPendingParts();
 }
 
 }  // namespace codedlm::library

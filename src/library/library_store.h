@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -20,6 +21,8 @@ inline constexpr size_t kMaxPartBytes = 64 << 10;
 // The manifest must fit in the header of one frame.
 inline constexpr size_t kMaxManifestBytes = 512 << 10;
 inline constexpr size_t kMaxLibraryPageCount = 100'000;
+// The index of a part takes up to this many times its bytes.
+inline constexpr uint64_t kIndexSizeFactor = 3;
 
 // One revision of the library.
 struct Manifest {
@@ -55,7 +58,9 @@ proto::LibraryManifest::Document EncodeDocument(const std::string& name,
 class LibraryStore {
  public:
   // A manifest file without a valid signature counts as absent, so that another copy replaces it.
-  LibraryStore(std::filesystem::path directory, std::shared_ptr<EVP_PKEY> public_key);
+  // On a coordinator, the parts and their index leave `reserved_disk_bytes` free.
+  LibraryStore(std::filesystem::path directory, std::shared_ptr<EVP_PKEY> public_key,
+               std::optional<uint64_t> reserved_disk_bytes = std::nullopt);
 
   const Manifest& GetManifest() const { return installed_; }
   bool HasDamagedManifest() const { return has_damaged_manifest_; }
@@ -67,6 +72,9 @@ class LibraryStore {
   Result<Manifest> ParseManifest(std::string signed_bytes) const;
   // Deletes a part that fails its digest, so that it is requested again.
   Result<std::string> ReadPart(const Digest& digest);
+  uint64_t GetPartBytes(const Digest& digest) const;  // 0 for a missing part.
+  // Fails with kResourceExhausted unless the disk has `bytes` beyond the reserved ones.
+  Status CheckDiskSpace(uint64_t bytes) const;
 
   // Installs the next revision, with `documents`. `new_parts` are those that this copy lacks. It
   // descends from the installed revision, and from each of `replaced_manifests`.
@@ -77,7 +85,8 @@ class LibraryStore {
 
   // Merges the manifest and the parts of `message`, ignoring those that are not needed. Fails if
   // the cooperative has not signed the manifest, and with kConflict if that is later than the
-  // installed one but does not descend from it. Returns whether any was new.
+  // installed one but does not descend from it. Fails as CheckDiskSpace if the
+  // new parts and their index do not fit. Returns whether any was new.
   Result<bool> MergeData(const proto::LibraryMessage& message);
   // Adds the data that `request` asks for to `reply`, as far as this copy has it.
   void AddRequestedData(const proto::LibraryMessage& request, proto::LibraryMessage& reply);
@@ -92,10 +101,16 @@ class LibraryStore {
   std::vector<Digest> ListMissingParts(const Manifest& manifest, size_t max_count) const;
   bool IsPartListed(const Digest& digest) const;
   Status CheckDescent(const Manifest& manifest);
+  Status StorePart(const Digest& digest, const std::string& part);
+  void CountPendingParts();
+  void AddPendingManifest(const Manifest& manifest);
+  void DeleteUnlistedParts();
   Status InstallCompleteManifest();
 
   std::filesystem::path directory_;
   std::shared_ptr<EVP_PKEY> public_key_;
+  std::optional<uint64_t> reserved_disk_bytes_;
+  uint64_t pending_part_bytes_ = 0;  // Of the stored parts that installed_ does not list.
   Manifest installed_;
   bool has_damaged_manifest_ = false;
   std::map<std::string, Manifest> pending_manifests_;  // Descendants of installed_, by version.

@@ -13,11 +13,12 @@ namespace codedlm::library {
 namespace {
 
 // Raise the number with a change of the schema or of ListKeywords.
-constexpr std::string_view kIndexFileName = "index-1.sqlite";
+constexpr std::string_view kIndexFileName = "index-2.sqlite";
+constexpr std::string_view kIndexFilePrefix = "index-";
 
 // `words` stores no text, so deleting a row needs the keywords with which it was inserted.
 constexpr const char* kSchema = R"(
-  PRAGMA journal_mode = WAL;
+  PRAGMA secure_delete = ON;
   BEGIN IMMEDIATE;
   CREATE TABLE IF NOT EXISTS summary (revision, document_count, page_count);
   CREATE TABLE IF NOT EXISTS passages (id INTEGER PRIMARY KEY, part, digest, name, page, text);
@@ -83,6 +84,29 @@ Status DeletePart(SqliteDatabase& database, const std::string& part) {
   return database.RunStatement("DELETE FROM passages WHERE part = ?", {part});
 }
 
+// `index_bytes` is 0 for a new index.
+Status UpdateParts(SqliteDatabase& database, LibraryStore& store, uint64_t index_bytes) {
+  std::set<std::string> former_parts;
+  CODEDLM_RETURN_IF_ERROR(
+      database.RunStatement("SELECT DISTINCT part FROM passages", {},
+                            [&](const SqliteRow& row) { former_parts.emplace(row.GetText(0)); }));
+  std::vector<Digest> new_parts;
+  uint64_t bytes = 0;
+  for (const Digest& digest : store.GetManifest().part_digests) {
+    if (former_parts.erase(FormatHex(digest)) > 0) continue;
+    new_parts.push_back(digest);
+    bytes += kIndexSizeFactor * store.GetPartBytes(digest);
+  }
+  if (index_bytes > 0) bytes = 2 * bytes + (former_parts.empty() ? 0 : 2 * index_bytes);
+  if (bytes > 0) CODEDLM_RETURN_IF_ERROR(store.CheckDiskSpace(bytes));
+  for (const Digest& digest : new_parts)
+    CODEDLM_RETURN_IF_ERROR(InsertPart(database, store, digest));
+  for (const std::string& part : former_parts) CODEDLM_RETURN_IF_ERROR(DeletePart(database, part));
+  // A deletion only adds markers, and leaves the words in their segments.
+  return former_parts.empty() ? Status()
+                              : database.RunScript("INSERT INTO words (words) VALUES ('optimize')");
+}
+
 Result<IndexSummary> QuerySummary(SqliteDatabase& database) {
   IndexSummary summary;
   CODEDLM_RETURN_IF_ERROR(
@@ -126,17 +150,15 @@ PassageIndex::PassageIndex(const std::filesystem::path& directory)
 Status PassageIndex::UpdateIndex(LibraryStore& store) const {
   const Manifest& manifest = store.GetManifest();
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(path_.parent_path()));
-  CODEDLM_ASSIGN_OR_RETURN(auto database, SqliteDatabase::Open(path_, /*creates_file=*/true));
+  std::error_code error;
+  const uint64_t file_bytes = file_size(path_, error);
+  const bool is_new = error || file_bytes == 0;
+  if (is_new) DeleteIndex();
+  CODEDLM_ASSIGN_OR_RETURN(auto database, SqliteDatabase::Open(path_, /*creates_file=*/is_new));
+  // A new index has no readers, and its rollback journal stays empty.
+  if (!is_new) CODEDLM_RETURN_IF_ERROR(database.RunScript("PRAGMA journal_mode = WAL"));
   CODEDLM_RETURN_IF_ERROR(database.RunScript(kSchema));
-  std::set<std::string> former_parts;
-  CODEDLM_RETURN_IF_ERROR(
-      database.RunStatement("SELECT DISTINCT part FROM passages", {},
-                            [&](const SqliteRow& row) { former_parts.emplace(row.GetText(0)); }));
-  for (const Digest& digest : manifest.part_digests) {
-    if (former_parts.erase(FormatHex(digest)) == 0)
-      CODEDLM_RETURN_IF_ERROR(InsertPart(database, store, digest));
-  }
-  for (const std::string& part : former_parts) CODEDLM_RETURN_IF_ERROR(DeletePart(database, part));
+  CODEDLM_RETURN_IF_ERROR(UpdateParts(database, store, is_new ? 0 : file_bytes));
   int64_t page_count = 0;
   for (const auto& document : manifest.content.documents()) page_count += document.page_count();
   CODEDLM_RETURN_IF_ERROR(
@@ -144,13 +166,18 @@ Status PassageIndex::UpdateIndex(LibraryStore& store) const {
                             "VALUES (1, ?, ?, ?)",
                             {static_cast<int64_t>(manifest.content.revision()),
                              int64_t{manifest.content.documents_size()}, page_count}));
-  return database.RunScript("COMMIT");
+  CODEDLM_RETURN_IF_ERROR(database.RunScript("COMMIT"));
+  // Until a checkpoint, the file still has the pages of removed documents.
+  return database.RunScript(is_new ? "PRAGMA journal_mode = WAL"
+                                   : "PRAGMA wal_checkpoint(TRUNCATE)");
 }
 
+// Also deletes the journals, and the index of an earlier release.
 void PassageIndex::DeleteIndex() const {
   std::error_code error;
-  for (const char* suffix : {"", "-wal", "-shm"})
-    std::filesystem::remove(path_.string() + suffix, error);
+  for (const std::filesystem::path& path : ListReadableEntries(path_.parent_path())) {
+    if (path.filename().string().starts_with(kIndexFilePrefix)) remove(path, error);
+  }
 }
 
 Result<IndexSummary> PassageIndex::ReadSummary() const {

@@ -30,7 +30,8 @@ class PassageIndex {
   explicit PassageIndex(const std::filesystem::path& directory);
 
   // Adds and removes the parts in which the installed revision of `store` differs, atomically.
-  // Fails with kUnavailable if `store` lacks one.
+  // Fails with kUnavailable if `store` lacks one, and as CheckDiskSpace. An update needs more
+  // space than a new index after DeleteIndex, because it writes each page twice.
   Status UpdateIndex(LibraryStore& store) const;
   void DeleteIndex() const;
 

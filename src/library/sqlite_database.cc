@@ -2,6 +2,8 @@
 
 #include <sqlite3.h>
 
+#include "library/checksum_vfs.h"
+
 namespace codedlm::library {
 namespace {
 
@@ -30,12 +32,18 @@ void SqliteDatabase::Deleter::operator()(sqlite3_stmt* statement) const {
 Result<SqliteDatabase> SqliteDatabase::Open(const std::filesystem::path& path, bool creates_file) {
   SqliteDatabase database;
   sqlite3* connection = nullptr;
-  const int code =
-      sqlite3_open_v2(path.c_str(), &connection,
-                      SQLITE_OPEN_READWRITE | (creates_file ? SQLITE_OPEN_CREATE : 0), nullptr);
+  const int code = sqlite3_open_v2(path.c_str(), &connection,
+                                   SQLITE_OPEN_READWRITE | (creates_file ? SQLITE_OPEN_CREATE : 0),
+                                   GetChecksumVfsName());
   database.connection_.reset(connection);
   CODEDLM_RETURN_IF_ERROR(database.ConvertResultCode(code));
   sqlite3_busy_timeout(connection, kBusyTimeoutMilliseconds);
+  if (!creates_file) return database;
+  CODEDLM_RETURN_IF_ERROR(
+      database.RunScript(fmt::format("PRAGMA page_size = {}", kIndexPageBytes).c_str()));
+  int reserved_bytes = kPageChecksumBytes;
+  CODEDLM_RETURN_IF_ERROR(database.ConvertResultCode(
+      sqlite3_file_control(connection, "main", SQLITE_FCNTL_RESERVE_BYTES, &reserved_bytes)));
   return database;
 }
 

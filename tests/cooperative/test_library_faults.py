@@ -3,9 +3,11 @@
 import re
 import shutil
 import subprocess
+from contextlib import ExitStack
 
 import pytest
 
+from boards.board_network import requires_root
 from cooperative_support import cut_power, restore_power, run_cooperative_command, start_cooperative
 from health_support import SMALL_STATION
 from library_support import list_pages, run_library_command
@@ -122,3 +124,38 @@ def test_upload_survives_a_new_disk_and_a_power_cut(tiny_model, tmp_path, is_upl
             "every coordinator has the manual",
         )
         wait_for_documents(station.replicas, [])
+
+
+@requires_root
+def test_confirmed_change_needs_a_majority_and_leaves_the_stores_reserve(tiny_model, tmp_path):
+    directory, path = tmp_path / "cooperative", tmp_path / "manual.txt"
+    run_command(get_binary_path(), "cooperative", "init", "--directory", directory)
+    path.write_text("\f".join(f"plot{index} " + "soil " * 500 for index in range(1, 1001)))
+    with (
+        ExitStack() as mounts,
+        start_station(tiny_model, directory / "stations/north", SMALL_STATION) as station,
+    ):
+        run_cooperative_command(directory, "cooperative", "sync")
+        libraries = [node.data_directory / "library" for node in station.coordinators]
+        for library in libraries:
+            library.mkdir(exist_ok=True)
+            run_command("mount", "-t", "tmpfs", "-o", "size=387m", "tmpfs", library)
+            mounts.callback(run_command, "umount", "--lazy", library)
+        assert add_document(directory, "first.txt").returncode == 0
+        result = run_library_command(directory, "add", path)
+        assert (result.returncode, "reserved for the store" in result.stdout) == (1, True), result
+        assert all(shutil.disk_usage(library).free >= 384 << 20 for library in libraries)
+        assert run_library_command(directory, "remove", path.name).returncode == 0
+
+        run_command("mount", "-o", "remount,size=1m", libraries[0])
+        result = add_document(directory, "second.txt")
+        assert (result.returncode, "north lacks the library" in result.stdout) == (0, True), result
+        for replica in station.replicas:
+            assert list_documents(replica) in (None, ["first.txt", "second.txt"])
+        run_command("mount", "-o", "remount,size=387m", libraries[0])
+
+        assert run_library_command(directory, "remove", "first.txt").returncode == 0
+        station.kill_nodes(station.coordinators[1:2], with_store_members=True)
+        for replica in station.replicas:
+            assert list_documents(replica) in (None, ["second.txt"])
+        wait_for_documents(station.replicas[::2], ["second.txt"])
