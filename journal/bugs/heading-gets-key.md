@@ -32,5 +32,5 @@ The lists of this measurement came from Faker 40.92.0, had one column, and went 
 ## The limit
 
 The other 60 headings have several words and no known prefix. `Ricardo Palma` is a district of Peru and a person, so the same bytes are a list with a heading and a list without.
-Any program either gives that heading a key or refuses an ordinary list. The guide states this limit, and `LimitFirstHeadingWithTheFormOfAPersonsNameIsAMember` holds it.
+Any program either gives that heading a key or refuses an ordinary list. A heading that an empty row sets apart [now causes a question](footer-gets-key.md). The rest is a known issue, with the test `KnownIssueHeadingThatIsNotSetApartGetsAKey`.
 The operator needs to check only the first row, and the surplus key is only in the operator's file.

@@ -1,5 +1,6 @@
 #include "admin/library_editor.h"
 
+#include <fmt/format.h>
 #include <openssl/evp.h>
 
 #include <ctime>

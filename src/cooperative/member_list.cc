@@ -189,18 +189,28 @@ std::vector<bool> FindRowsWithAttributes(const MemberTable& table) {
   return has_attributes;
 }
 
-// Returns why the name in `row` may be a heading, a total or a note, or an empty string.
-std::string_view FindNameAmbiguity(const CsvRow& row, const ListedMember& member,
-                                   bool expects_several_words) {
-  const std::string last_word = member.name.substr(member.name.rfind(' ') + 1);
-  const bool has_capital = FoldName(last_word) != last_word;
-  if (expects_several_words && !HasSeveralWords(member) && has_capital)
-    return "has only one word, so it may be a heading or a total";
-  if (row.follows_empty_row && HasSeveralWords(member) && !has_capital &&
-      FoldName(member.name) != member.name) {
-    return "follows an empty row and ends in lower case, so it may be a note";
+// A script without case also writes whole names without spaces.
+bool IsSingleWord(const ListedMember& member) {
+  const auto is_lower_case = [](char byte) { return byte >= 'a' && byte <= 'z'; };
+  return !HasSeveralWords(member) &&
+         (FoldName(member.name) != member.name || std::ranges::any_of(member.name, is_lower_case));
+}
+
+// Headings, notes and signatures are set apart by empty rows, whatever their words are. A list
+// whose rows all have the same distance sets none apart.
+std::string FindGapAmbiguity(const MemberTable& table) {
+  const auto row = std::find_if(table.rows.begin() + 1, table.rows.end(),
+                                std::mem_fn(&CsvRow::follows_empty_row));
+  const size_t distance = table.rows[0].line_number - table.header.line_number;
+  const auto has_other_distance = [&](const CsvRow& upper, const CsvRow& lower) {
+    return lower.line_number - upper.line_number != distance;
+  };
+  if (row == table.rows.end() ||
+      std::ranges::adjacent_find(table.rows, has_other_distance) == table.rows.end()) {
+    return {};
   }
-  return {};
+  return FormatLineAmbiguity(
+      row->line_number, "follows an empty row, so one of the two parts may be a heading or a note");
 }
 
 // A list with headings starts with one, so each rule needs a match of the first row. In a long
@@ -255,8 +265,9 @@ std::string FindLineAmbiguity(const MemberTable& table, std::span<const ListedMe
       reason = "may be a total or a heading";
     } else if (expects_attributes && !has_attributes[index]) {
       reason = "lacks the other rows' cells, so it may be a heading";
-    } else if (!has_attributes[index] || index + 1 == members.size()) {
-      reason = FindNameAmbiguity(row, members[index], expects_several_words);
+    } else if (expects_several_words && IsSingleWord(members[index]) &&
+               (!has_attributes[index] || index + 1 == members.size())) {
+      reason = "has only one word, so it may be a heading or a total";
     }
     if (!reason.empty()) return FormatLineAmbiguity(row.line_number, reason);
   }
@@ -381,7 +392,7 @@ Result<MemberList> ParseMemberList(std::string bytes, const MemberListOptions& o
   CODEDLM_ASSIGN_OR_RETURN(list.members, ReadMembers(table));
   list.ambiguities = {FindColumnAmbiguity(table, list.members),
                       ranges.empty() ? FindLineAmbiguity(table, list.members, requested) : "",
-                      layout_ambiguity};
+                      ranges.empty() ? FindGapAmbiguity(table) : "", layout_ambiguity};
   std::erase(list.ambiguities, "");
   return list;
 }

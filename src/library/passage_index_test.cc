@@ -78,7 +78,7 @@ TEST_F(PassageIndexTest, RecognizesOnlyExactPassagesOfTheLibrary) {
 }
 
 TEST_F(PassageIndexTest, ChangedPassageIsNeverReturned) {
-  auto database = SqliteDatabase::Open(directory.GetPath() / "index-1.sqlite", false);
+  auto database = SqliteDatabase::Open(directory.GetPath() / "index-2.sqlite", false);
   ASSERT_TRUE(database->RunScript("UPDATE passages SET page = 7").IsOk());
   EXPECT_EQ(index_.SearchPassages("weeds", 3).GetStatus().GetCode(), StatusCode::kCorruption);
 }
