@@ -6,7 +6,7 @@ import pytest
 from page_support import open_page
 
 from document_files import IMAGE_OPERATORS, make_pdf, make_pdf_stream
-from document_readers import read_with_both
+from document_readers import read_with_both, read_with_page
 from pdf_generator import (
     format_html,
     format_operators,
@@ -30,6 +30,16 @@ def place_rows(rows, top=700, row_height=16):
         for row_index, row in enumerate(rows)
         for column_index, text in enumerate(row)
     ).encode()
+
+
+def make_touching_cells(*rows):
+    """The second cell of each row ends where the third starts."""
+    operators = [
+        f"BT /F2 10 Tf {x} {700 - 14 * index} Td ({text}) Tj ET"
+        for index, row in enumerate(rows)
+        for x, text in zip((50, 150 - 6 * len(row[1]), 150), row, strict=True)
+    ]
+    return make_pdf([f"ET {' '.join(operators)} BT".encode()])
 
 
 def make_annotated_pdf(label, *annotations, other_objects=()):
@@ -91,20 +101,7 @@ OPERATOR_CASES = {
         ],
     ),
     "touching-cells": (
-        make_pdf(
-            [
-                b"ET "
-                + b" ".join(
-                    b"BT /F2 10 Tf %d %d Td (%s) Tj ET" % (x, y, text)
-                    for y, cells in [
-                        (700, (b"Crop", b"Plots", b"kg")),
-                        (686, (b"Rice", b"1", b"200")),
-                    ]
-                    for x, text in zip((50, 150 - 6 * len(cells[1]), 150), cells, strict=True)
-                )
-                + b" BT"
-            ]
-        ),
+        make_touching_cells(["Crop", "Plots", "kg"], ["Rice", "1", "200"]),
         ["Crop | Plots | kg\nRice | 1 | 200"],
     ),
     "cropped": (
@@ -125,6 +122,14 @@ OPERATOR_CASES = {
         ["Use 2 L"],
     ),
     "invisible": (make_pdf([b"(2 L) Tj T* 3 Tr (5 L) Tj T* 0 Tr 1 g (7 L) Tj"]), ["2 L"]),
+    "thick-line": (
+        make_pdf([b"ET 16 w 40 754 m 200 754 l S 1 g BT 50 750 Td (2 L) Tj"]),
+        ["2 L"],
+    ),
+    "leaders": (
+        make_pdf([place_rows([HEADER, ["Rice ......", 1, 200, ""], ["Oats ......", "", "", 3]])]),
+        ["Crop | N | P | K\nRice ...... | 1 | 200 |\nOats ...... | | | 3"],
+    ),
     "recognized-scan": (
         make_pdf([b"ET %s BT 3 Tr 60 700 Td %s" % (IMAGE_OPERATORS, INTRODUCTION)]),
         ["The spray record of the cooperative for this season"],
@@ -170,6 +175,13 @@ OPERATOR_CASES = {
         ),
         ["Use [struck out: 5] L\n[comment: Now 2]"],
     ),
+    "dingbat": (
+        make_pdf(
+            [b"(Maize ) Tj /F3 12 Tf (3) Tj"],
+            other_objects=[b"<< /Type /Font /Subtype /Type1 /BaseFont /ZapfDingbats >>"],
+        ),
+        ["Maize ✓"],
+    ),
     "unicode-cmap": (make_font_pdf(b"UniGB-UCS2-H"), ["At most 0.5 L"]),
     "other-cmap": (make_font_pdf(b"GBK-EUC-H"), ["At most [unreadable: characters]"]),
     "unmapped-font": (make_font_pdf(b"Identity-H"), ["At most [unreadable: characters]"]),
@@ -185,6 +197,7 @@ HTML_CASES = {
     "<sup>2</sup>200 L": "^(2)200 L",
     "10<sup>\u20136</sup> M, 10<sup>(\u22123)</sup>": "10^\u20136 M, 10^(\u22123)",
     "5 m<sup>2</sup>": "5 m^2",
+    "Wheat <span dir=rtl>קמח מלא</span>, 12 kg": "Wheat קמח מלא, 12 kg",
     "P<sub>2</sub>O<sub>5</sub>, LD<sub>50</sub>300": "P2O5, LD_(50)300",
     "1<sup>1</sup>/<sub>2</sub> cups on the 21<sup>st</sup>": "1 1/2 cups on the 21st",
     "Use <s>5 L</s> <u>2 L</u> and <b>1</b>20 kg": "Use [struck out: 5 L] 2 L and 120 kg",
@@ -195,6 +208,8 @@ HTML_CASES = {
     ),
     "<table border><tr><td>Crop<td colspan=2>Dose<tr><td>Rice<td>1<td rowspan=2>21"
     "<tr><td>Oats<td></table>": "Crop | Dose | Dose\nRice | 1 | 21\nOats | | 21",
+    "<table border cellspacing=0><tr><td>Alpha<td>Maize<td rowspan=2>0.8<td rowspan=2>21"
+    "<tr><td>Beta<td>Rice</table>": "Alpha | Maize | 0.8 | 21\nBeta | Rice | 0.8 | 21",
     "<table border style='word-break:break-all'><tr><td>Rice<td width=21>120<tr><td>Oats<td>1"
     "</table>": "Rice | 12 [unreadable: number that may continue in the next line] 0\nOats | 1",
     "<div style='border:1px solid;border-radius:8px;padding:8px;background:#eef'>7 L</div>": "7 L",
@@ -248,3 +263,9 @@ def test_generated_tables_have_no_unmarked_change(chat_page, tmp_path):
         for seed, table, text in zip(SEEDS, tables, reading.pages, strict=True):
             assert list_unmarked_changes(table, text) == [], (name, seed, text)
         assert sum(map(has_mark, reading.pages)) <= MAX_MARKED_FRACTION * len(tables)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/pdf-adjacent-cells-merge.md")
+def test_touching_cells_without_other_evidence_are_separated(chat_page):
+    [text] = read_with_page(chat_page, "a.pdf", make_touching_cells(["Rice", "1", "200"])).pages
+    assert text == "Rice | 1 | 200" or has_mark(text)

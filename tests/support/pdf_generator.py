@@ -23,7 +23,7 @@ class Table:
     rows: list[list[Cell]]  # The first is the header.
     borders: str  # "all", "horizontal" or "none".
     alignments: list[str]
-    centers_header: bool
+    header_alignment: str | None  # Unless it is that of each column.
     vertical_alignment: str
     font_size: int
     horizontal_padding: float
@@ -64,7 +64,7 @@ def generate_table(seed):
         rows,
         borders=generator.choice(["all", "horizontal", "none"]),
         alignments=["left", *generator.choices(["left", "center", "right"], k=len(headings))],
-        centers_header=generator.random() < 0.3,
+        header_alignment=generator.choice([None, None, "center", "left"]),
         vertical_alignment=generator.choice(["top", "middle", "bottom"]),
         font_size=generator.randint(8, 12),
         horizontal_padding=generator.choice([1.5, 2.8, 5.4, 8]),
@@ -74,7 +74,7 @@ def generate_table(seed):
 
 
 def get_alignment(table, row_index, column_index):
-    return "center" if row_index == 0 and table.centers_header else table.alignments[column_index]
+    return (row_index == 0 and table.header_alignment) or table.alignments[column_index]
 
 
 def format_html(table):

@@ -10,7 +10,7 @@ const HIDDEN_FLAGS = 0x23; // Invisible, Hidden and NoView.
 const FIELD_FONT_SIZE = 10;
 const LABEL_DISTANCE = 200;
 
-const normalizeSpaces = (text) => (text ?? "").replace(/[\s\0-\x1f]+/g, " ").trim();
+const normalizeSpaces = (text) => (text ?? "").replace(/(\d) *[\r\n]\s*(?=\d)/g, "$1; ").replace(/[\s\0-\x1f]+/g, " ").trim();
 const isChoiceButton = ({checkBox, radioButton}) => checkBox || radioButton;
 
 // Returns the text that a viewer shows for the stored value. An option's export value is never shown.
@@ -29,7 +29,7 @@ function findFieldText(annotation, glyphs) {
   const shownText = glyphs.map(({text}) => text).join("");
   const isListBox = annotation.fieldType === "Ch" && !annotation.combo;
   if (!shownText.trim() || isChoiceButton(annotation) || isListBox) return storedText;
-  if (storedText.replace(/\s/g, "") === shownText.replace(/\s/g, "")) return storedText;
+  if (storedText.replace(/[\s;]/g, "") === shownText.replace(/[\s;\ufffd]/g, "")) return storedText;
   if (annotation.actions?.Format || !storedText || annotation.subtype === "FreeText") return null;
   return `${storedText} ${markUnreadable("form field with two values")}`;
 }
@@ -39,7 +39,7 @@ function createFieldLabel(annotation, box, text, glyphIndex) {
   const isAlone = glyphIndex.findBoxes({...box, left: box.left - LABEL_DISTANCE, right: box.right + 2 * FIELD_FONT_SIZE}).length === 0;
   const name = normalizeSpaces(annotation.alternativeText || annotation.fieldName);
   const fullText = isAlone && name ? `${name}: ${text}` : text;
-  const right = box.left + Math.min(getWidth(box), 0.5 * FIELD_FONT_SIZE * fullText.length);
+  const right = isChoiceButton(annotation) ? box.right : box.left + Math.min(getWidth(box), 0.5 * FIELD_FONT_SIZE * fullText.length);
   return {...box, right, bottom: box.top + Math.min(getHeight(box), 2.5 * FIELD_FONT_SIZE), text: fullText};
 }
 
@@ -58,14 +58,15 @@ export function removeDecorations({glyphs, rules, areas}, annotations) {
 }
 
 // Returns the remaining `glyphs`, the `labels`, which are boxes with a `text`, and the lines of `comments`.
-export function applyAnnotations(glyphs, annotations, transform) {
+// `paintedGlyphs` include those that a field is too small to show.
+export function applyAnnotations(glyphs, paintedGlyphs, annotations, transform) {
   const glyphIndex = new BoxIndex(glyphs.filter(({annotationId, text}) => !annotationId && /[^\s_]/.test(text)));
   const [labels, comments, replacedIds] = [[], [], new Set()];
   for (const annotation of annotations.filter(({annotationFlags}) => !(annotationFlags & HIDDEN_FLAGS))) {
     const {id, subtype, rect, contentsObj, pushButton, hasAppearance} = annotation;
     const box = transformRectangle(transform, rect);
     if (subtype === "FreeText" || (subtype === "Widget" && !pushButton)) {
-      const text = findFieldText(annotation, glyphs.filter(({annotationId}) => annotationId === id));
+      const text = findFieldText(annotation, paintedGlyphs.filter(({annotationId}) => annotationId === id));
       if (text !== null) replacedIds.add(id);
       if (text) labels.push(createFieldLabel(annotation, box, text, glyphIndex));
       continue;

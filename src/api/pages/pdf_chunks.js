@@ -2,7 +2,7 @@
 // A chunk is a box with `glyphs`, `baseline`, `size`, `order`, and the `spaceCount` before it.
 
 import {formatRuns, groupAdjacent, markUnreadable} from "./document_text.js";
-import {getCenter, getHeight, getWidth, uniteBoxes} from "./pdf_geometry.js";
+import {BoxIndex, getCenter, getHeight, getWidth, uniteBoxes} from "./pdf_geometry.js";
 
 // These distances are in font sizes.
 export const MIN_SPACE_WIDTH = 0.12;
@@ -14,9 +14,12 @@ const MAX_SCRIPT_OFFSET = 0.7;
 const MIN_SUPERSCRIPT_RISE = 0.15;
 const MIN_SUBSCRIPT_DROP = 0.08;
 const MAX_TRACKING = 0.5;
+const MAX_FRACTION_WIDTH_POINTS = 200;
+const MAX_FRACTION_GAP_POINTS = 8;
 // Of two font sizes.
 const MAX_SCRIPT_SIZE_RATIO = 0.85;
 const MIN_SCRIPT_SIZE_RATIO = 0.4;
+const RIGHT_TO_LEFT_RUN = /((?=\p{L})[\p{sc=Arabic}\p{sc=Hebrew}]\p{M}*( (?=\p{L})(?=[\p{sc=Arabic}\p{sc=Hebrew}]))?)+/gu;
 // TeX prints an accent as a glyph of its own, before its letter.
 const COMBINING_ACCENTS = {"´": "\u0301", "`": "\u0300", "ˆ": "\u0302", "˜": "\u0303", "¨": "\u0308", "¸": "\u0327", "˚": "\u030a", "ˇ": "\u030c"};
 
@@ -103,7 +106,9 @@ export function splitChunk(chunk, indexes) {
 // baseline of the text beside them.
 function joinFractions(glyphs, rules) {
   const result = [...glyphs];
-  for (const bar of rules.filter((rule) => getWidth(rule) > getHeight(rule) && getWidth(rule) < 200)) {
+  const glyphIndex = new BoxIndex(rules.length > 0 ? glyphs : []);
+  const mayBeBar = (rule) => getWidth(rule) > getHeight(rule) && getWidth(rule) < MAX_FRACTION_WIDTH_POINTS && glyphIndex.findBoxes(rule, MAX_FRACTION_GAP_POINTS).length > 1;
+  for (const bar of rules.filter(mayBeBar)) {
     const isNear = (glyph) => glyph.left >= bar.left - 1 && glyph.right <= bar.right + 1 && Math.abs(getCenter(glyph)[1] - bar.top) < 1.1 * glyph.size;
     const start = result.findIndex(isNear);
     let end = start;
@@ -115,7 +120,7 @@ function joinFractions(glyphs, rules) {
     const isBeside = (glyph) => glyph && Math.abs(getCenter(glyph)[1] - bar.top) < 0.25 * glyph.size && (glyph.right <= bar.left + 1 || glyph.left >= bar.right - 1);
     const neighbor = [result[start - 1], result[end]].find(isBeside);
     if (!isCentered || !neighbor) continue;
-    const [numerator, denominator] = parts.map((part) => buildChunks(part, {findBoxes: () => []}).map(formatChunk).join(" "));
+    const [numerator, denominator] = parts.map((part) => buildChunks(part, new BoxIndex([])).map(formatChunk).join(" "));
     const isSimple = /^\d+$/.test(numerator) && /^\d+$/.test(denominator);
     const text = (/\d$/.test(result[start - 1]?.text) && neighbor === result[start - 1] ? " " : "") + (isSimple ? `${numerator}/${denominator}` : `(${numerator})/(${denominator})`);
     result.splice(start, end - start, {...neighbor, left: bar.left - 1, right: bar.right + 1, text, order: parts[0][0].order, isStruck: false});
@@ -139,10 +144,9 @@ function buildChunks(glyphs, ruleIndex) {
   return chunks;
 }
 
-// `glyphs` are in the order of the content. Underscores in a row are the blank of a form, and may lie under its value.
+// `glyphs` are in the order of the content.
 export function listChunks(glyphs, rules, ruleIndex) {
-  const isBlankLine = (index) => [-2, -1, 0].some((start) => [0, 1, 2].every((offset) => glyphs[index + start + offset]?.text === "_"));
-  const printedGlyphs = combineAccents(glyphs.filter((glyph, index) => /[^\u200b\u200c\u200d\ufeff]/.test(glyph.text) && !isBlankLine(index)));
+  const printedGlyphs = combineAccents(glyphs.filter(({text}) => /[^\u200b\u200c\u200d\ufeff]/.test(text)));
   detectTracking(printedGlyphs);
   return buildChunks(joinFractions(printedGlyphs, rules), ruleIndex);
 }
@@ -177,9 +181,10 @@ export function listRuns(chunk) {
   return runs;
 }
 
+// Glyphs are painted from the left, whatever their script.
 export function formatChunk(chunk) {
   const text = formatRuns(listRuns(chunk)).replace(/\u00ad/g, "-").replace(/[ﬀ-ﬆ]/g, (ligature) => ligature.normalize("NFKC"));
-  return text.replace(/\ufffd([\s\ufffd]*\ufffd)?/g, markUnreadable("characters"));
+  return text.replace(RIGHT_TO_LEFT_RUN, (run) => [...run].reverse().join("")).replace(/\ufffd([\s\ufffd]*\ufffd)?/g, markUnreadable("characters"));
 }
 
 // Replaces a raised mark with "[footnote N]" where a note of the page starts with the same mark. After "10" or a

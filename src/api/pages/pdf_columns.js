@@ -12,6 +12,7 @@ const MAX_ROW_DISTANCE = 10;
 // Of a distance between rows to the usual one.
 const MAX_ROW_DISTANCE_RATIO = 1.45;
 const MAX_HEADING_LENGTH = 40;
+const MIN_EXPLANATION_WORD_COUNT = 6;
 const DOT_LEADER = /\.{5}|(\. ){3}\./;
 
 const listOverlapping = (cell, others) => others.filter((other) => overlapsHorizontally(cell, other));
@@ -36,10 +37,17 @@ function isAligned(row, rows) {
   return row.cells.every(fitsColumn) && !rows.some(({cells}) => cells.some((cell) => spansColumns(cell, [row])));
 }
 
+// An entry of a table of contents has a leader and one number, at any indentation.
+function isContentsEntry(row) {
+  const texts = listTexts(row);
+  return texts.some((text) => DOT_LEADER.test(text)) && texts.slice(1).filter((text) => isValue({text})).length <= 1;
+}
+
 // A single cell to the right of the first column is a row with empty cells.
 function extendsTable(rows, row) {
   const distance = measureDistance(rows.at(-1), row);
-  if (distance > MAX_ROW_DISTANCE || listTexts(row).some((text) => DOT_LEADER.test(text))) return false;
+  const hasHeader = rows[0].cells.length > 2 && isHeader(listTexts(rows[0]));
+  if (distance > MAX_ROW_DISTANCE || (isContentsEntry(row) && !hasHeader)) return false;
   if (row.cells.length > 1) return true;
   const [cell] = row.cells;
   const usualDistance = rows.length > 1 ? MAX_ROW_DISTANCE_RATIO * measureDistance(rows.at(-2), rows.at(-1)) : MAX_CLOSE_ROW_DISTANCE;
@@ -56,7 +64,8 @@ function splitTables(rows) {
     const isUnusual = distance > MAX_ROW_DISTANCE_RATIO * (neighbors.length > 0 ? Math.min(...neighbors) : MAX_CLOSE_ROW_DISTANCE);
     const hasConflict = above.some(({cells}) => cells.some((cell) => spansColumns(cell, [row]))) || row.cells.some((cell) => spansColumns(cell, above));
     const followsHeader = above.length === 1 && isHeader(listTexts(above[0])) && !isHeader(listTexts(row));
-    const startsTable = hasConflict || (!followsHeader && (isHeader(listTexts(row)) || !isAligned(row, above)));
+    const followsRunningHead = above.length === 1 && above[0].cells.length < row.cells.length - 1;
+    const startsTable = hasConflict || followsRunningHead || (!followsHeader && (isHeader(listTexts(row)) || !isAligned(row, above)));
     if (isUnusual && startsTable) tables.push([]);
     tables.at(-1).push(row);
   });
@@ -67,12 +76,23 @@ function measureColumns(rows) {
   return clusterHorizontally(rows.flatMap(({cells}) => cells.filter((cell) => !spansColumns(cell, rows))));
 }
 
+// Whether the first heading, which overlaps no cell of `body`, is centered over the first column. It may also
+// belong to an empty column after an empty corner.
+function isCenteredCorner({cells: [first, ...others]}, body) {
+  const cells = body.flatMap((row) => row.cells);
+  const isCenteredOver = (heading, cell) => Math.abs(heading.left + heading.right - cell.left - cell.right) < 2;
+  const isLeftAligned = others.some((heading) => cells.some((cell) => Math.abs(heading.left - cell.left) < 0.5 && !isCenteredOver(heading, cell)));
+  const columnRight = first.left + first.right - Math.min(...cells.map(({left}) => left));
+  return !isLeftAligned && [...others, ...cells].every(({left}) => left < first.left || left > columnRight);
+}
+
 // A centered heading need not overlap the values of its column. Returns the columns of `body`, each widened to its
 // heading, if the headings lie in their order. The first column may lack one.
 function matchHeader({cells}, body) {
   const columns = measureColumns(body);
   const offset = columns.length - cells.length;
   if (offset < 0 || offset > 1) return undefined;
+  if (offset === 0 && !overlapsHorizontally(cells[0], columns[0]) && !isCenteredCorner({cells}, body)) return undefined;
   const widenedColumns = columns.map((column, index) => {
     const {left, right} = cells[index - offset] ?? column;
     return {left: Math.min(left, column.left), right: Math.max(right, column.right)};
@@ -84,13 +104,13 @@ function matchHeader({cells}, body) {
 // common with that neighbor.
 function findColumns(rows) {
   const columns = measureColumns(rows);
-  const leadingRows = rows.slice(0, Math.max(rows.findIndex((row) => !isHeader(listTexts(row))), 1));
+  const leadingRows = rows.slice(0, Math.max(rows.findIndex(({cells}) => cells.some(({fragments}) => fragments.some(({text}) => /(^| )\d/.test(text)))), 1));
   const header = leadingRows.reduce((best, row) => (row.cells.length > best.cells.length ? row : best));
   const hasCell = ({cells}, column) => listOverlapping(column, cells).length > 0;
   const isDoubtful = (column, index) => index > 0 && !leadingRows.some((row) => hasCell(row, column)) &&
     [columns[index - 1], columns[index + 1]].some((other) => other && !rows.some((row) => hasCell(row, column) && hasCell(row, other)));
   const hasOnlyHeading = (column) => rows.every((row) => leadingRows.includes(row) || !hasCell(row, column));
-  const hasCenteredCorner = columns.length > 2 && !hasCell(header, columns[0]) && hasOnlyHeading(columns[1]) && columns[1].left + columns[1].right < columns[0].left + columns[2].left;
+  const hasCenteredCorner = columns.length > 2 && !hasCell(header, columns[0]) && hasOnlyHeading(columns[1]) && isCenteredCorner(header, rows.slice(leadingRows.length));
   if (hasCenteredCorner) columns.splice(0, 2, {left: columns[0].left, right: columns[1].right});
   if (!columns.some(isDoubtful)) return columns;
   const matchedColumns = isHeader(listTexts(header)) && matchHeader(header, rows.slice(leadingRows.length));
@@ -115,13 +135,24 @@ function isFullRow({cells}, rows, columns) {
   return isLabelList || (isHeader(listTexts(rows[0])) && headings.length === cells.length && cells.length >= columns.length && isInOrder);
 }
 
+// The values of a form have their labels beside them.
+function hasLabels(texts) {
+  return texts.filter((text) => /\p{L}\)?:( |$)|[☐☑☒] \p{L}/u.test(text)).length > 1;
+}
+
+// The same holds for a term with its explanation.
+function needsNoColumns(texts) {
+  return hasLabels(texts) || (texts.length === 2 && texts[1].split(" ").length >= MIN_EXPLANATION_WORD_COUNT);
+}
+
 function formatRow(row, rows, columns) {
   const {texts, isUnclear} = formatCells(row.cells.map(({fragments}) => fragments));
   const mark = row.isUnclear || isUnclear ? ROWS_UNCLEAR : undefined;
-  const isUpperHeader = row === rows[0] && rows.length > 2 && [texts, listTexts(rows[1])].every((headings) => isHeader(headings) && headings.every(({length}) => length <= MAX_HEADING_LENGTH));
+  const isUpperHeader = row === rows[0] && !needsNoColumns(texts) && rows.length > 2 && [texts, listTexts(rows[1])].every((headings) => isHeader(headings) && headings.every(({length}) => length <= MAX_HEADING_LENGTH));
+  if (rows.every((other) => hasLabels(listTexts(other)))) return {texts, mark};
   const indexes = locateCells(row, columns, isUpperHeader ? rows[1].cells : []);
   if (indexes) return {texts: columns.map((_, index) => texts[indexes.findIndex((span) => span.includes(index))] ?? ""), mark};
-  return {texts, mark: isFullRow(row, rows, columns) ? mark : COLUMNS_UNCLEAR};
+  return {texts, mark: needsNoColumns(texts) || isFullRow(row, rows, columns) ? mark : COLUMNS_UNCLEAR};
 }
 
 function buildTable(rows, contextRows = []) {
@@ -149,11 +180,11 @@ export function listBlocks(rows, context) {
   for (const row of rows) {
     const group = groups.at(-1);
     if (group?.isTable && extendsTable(group.rows, row)) group.rows.push(row);
-    else groups.push({rows: [row], isTable: row.cells.length > 1 && !listTexts(row).some((text) => DOT_LEADER.test(text))});
+    else groups.push({rows: [row], isTable: row.cells.length > 1 && !isContentsEntry(row)});
   }
   return groups.flatMap(({rows: groupRows, isTable}) => (isTable ? splitTables(groupRows) : [groupRows]).map((tableRows) => {
     const top = tableRows[0].lines[0].baseline;
-    if (!isTable) return {top, text: formatCells(tableRows[0].cells.map(({fragments}) => fragments)).texts.join(" ")};
+    if (!isTable) return {top, text: formatCells(tableRows[0].cells.map(({fragments}) => fragments)).texts.join(" | ")};
     const table = {...continueTable(tableRows, context.table), top};
     if (table.sourceRows.length > 1) context.table = table;
     return table;

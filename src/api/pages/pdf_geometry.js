@@ -10,9 +10,9 @@ export const getHeight = ({top, bottom}) => bottom - top;
 export const getCenter = ({left, top, right, bottom}) => [(left + right) / 2, (top + bottom) / 2];
 
 // Returns the matrix that applies `inner` and then `outer`.
-export function multiplyMatrices(outer, [a, b, c, d, e, f]) {
-  const linear = [...outer.slice(0, 4), 0, 0];
-  return [...transformPoint(linear, a, b), ...transformPoint(linear, c, d), ...transformPoint(outer, e, f)];
+export function multiplyMatrices(outer, inner) {
+  const multiplyColumn = (row, column) => outer[row] * inner[column] + outer[row + 2] * inner[column + 1];
+  return [multiplyColumn(0, 0), multiplyColumn(1, 0), multiplyColumn(0, 2), multiplyColumn(1, 2), multiplyColumn(0, 4) + outer[4], multiplyColumn(1, 4) + outer[5]];
 }
 
 export function transformPoint([a, b, c, d, e, f], x, y) {
@@ -82,8 +82,26 @@ export class BoxIndex {
   }
 
   findBoxes(box, margin = 0) {
-    const candidates = BoxIndex.#listCells(box, margin).flatMap((key) => this.#boxesByCell.get(key) ?? []);
-    return [...new Set(candidates.filter((other) => touchesBox(box, other, margin)))];
+    const boxes = [];
+    if (this.#boxesByCell.size === 0) return boxes;
+    for (const key of BoxIndex.#listCells(box, margin)) {
+      for (const other of this.#boxesByCell.get(key) ?? []) if (touchesBox(box, other, margin)) boxes.push(other);
+    }
+    return boxes.length > 1 ? [...new Set(boxes)] : boxes;
+  }
+
+  // As findBoxes, for those in the set `boxes`. Removes them from that set, and from the cells that it searches.
+  takeBoxes(box, margin, boxes) {
+    const takenBoxes = [];
+    for (const key of BoxIndex.#listCells(box, margin)) {
+      const keptBoxes = [];
+      for (const other of this.#boxesByCell.get(key) ?? []) {
+        if (!touchesBox(box, other, margin)) keptBoxes.push(other);
+        else if (boxes.delete(other)) takenBoxes.push(other);
+      }
+      this.#boxesByCell.set(key, keptBoxes);
+    }
+    return takenBoxes;
   }
 
   static #listCells({left, top, right, bottom}, margin) {
@@ -104,10 +122,7 @@ export function listConnectedBoxes(boxes, margin) {
   for (const first of unvisited) {
     unvisited.delete(first);
     const component = [first];
-    for (const box of component) {
-      if (unvisited.size === 0) break;
-      for (const other of index.findBoxes(box, margin)) if (unvisited.delete(other)) component.push(other);
-    }
+    for (const box of component) for (const other of index.takeBoxes(box, margin, unvisited)) component.push(other);
     components.push(component);
   }
   return components;

@@ -14,6 +14,8 @@ const MAX_CELL_COUNT = 20_000;
 const MAX_CELL_LINE_DISTANCE = 1.4;
 const DIGIT_WIDTH = 0.5;
 
+const listFragments = (lines) => lines.flatMap(({fragments}) => fragments);
+
 // A border has the range of its positions in `min` and `max`, and the `spans` that its rules cover along it.
 function listBorders(segments, limits) {
   const borders = [];
@@ -77,26 +79,28 @@ function selectCellLines(cell, row, column, {xs, ys}) {
   const hasRows = rowGroups.length > 1 && rowGroups.slice(1).every((group, index) => areApart(rowGroups[index].at(-1), group[0]));
   const hasColumns = cell.lines.some(({fragments}) => new Set(fragments.map(findColumn)).size > 1);
   const lines = cell.lines.filter((line) => !hasRows || findRow(line) === row);
+  for (const fragment of listFragments(lines)) fragment.spansRows = !hasRows && cell.rows.length > 1;
   // A title across the whole table is given once.
   if (!hasColumns) return cell.columns.length === xs.length - 1 && column > 0 ? [] : lines;
   return lines.map((line) => ({...line, fragments: line.fragments.filter((fragment) => findColumn(fragment) === column)}));
 }
 
-const listFragments = (lines) => lines.flatMap(({fragments}) => fragments);
-
-// A body without rules between its rows is one band of the grid, and is split by its lines.
+// A body without rules between its rows is one band of the grid, and is split by its lines. The text of a cell that
+// spans several bands belongs to each row.
 function splitBand(cells, isBody, page) {
-  const fragments = cells.flatMap((lines, column) => listFragments(lines).map((fragment) => ({...fragment, column})));
+  const listOwnFragments = (lines) => listFragments(lines).filter(({spansRows}) => !spansRows);
+  const fragments = cells.flatMap((lines, column) => listOwnFragments(lines).map((fragment) => ({...fragment, column})));
   const lines = groupAdjacent(fragments.sort((a, b) => a.baseline - b.baseline), ({baseline}) => Math.round(baseline)).map((group) => {
     return {baseline: group[0].baseline, size: group[0].size, fragments: group.sort((a, b) => a.left - b.left)};
   });
-  const columnsInOrder = fragments.filter(({isOverlay}) => !isOverlay).sort((a, b) => a.order - b.order).map(({column}) => column);
-  const isPaintedByLine = columnsInOrder.some((column, index) => column < columnsInOrder[index - 1]) && new Set(fragments.map(({order}) => order)).size === fragments.length;
+  const paintedFragments = fragments.filter(({isOverlay}) => !isOverlay).sort((a, b) => a.order - b.order);
+  const isPaintedByLine = paintedFragments.slice(1).some(({column, baseline}, index) => column < paintedFragments[index].column && baseline > paintedFragments[index].baseline);
   const startsRow = ({fragments: [first, second]}) => second && !/^[\p{Ll}(]/u.test(first.text);
   const hasRows = (isPaintedByLine && (isBody || lines.filter(startsRow).length > 1)) || (isBody && lines.length > 2 && isRowList(lines));
   if (!hasRows || lines.length < 2) return [{cells: cells.map(listFragments)}];
   return listRows(lines, page.ruleIndex).map((row) => {
-    return {cells: cells.map((_, index) => listFragments(row.lines).filter(({column}) => column === index)), isUnclear: row.isUnclear};
+    const listCell = (cellLines, index) => [...listFragments(cellLines).filter(({spansRows}) => spansRows), ...listFragments(row.lines).filter(({column}) => column === index)];
+    return {cells: cells.map(listCell), isUnclear: row.isUnclear};
   });
 }
 

@@ -22,8 +22,8 @@ const COLLECTION_CMAP_NAME = /^Adobe-\w+-UCS2$/;
 const UNICODE_CMAP = "begincodespacerange <0000> <ffff> endcodespacerange begincidrange <0020> <007e> 1 endcidrange";
 const COLLECTION_CMAP = "beginbfrange <0001> <005f> <0020> endbfrange";
 
-// The reader sets `isDamaged` to false before each page.
-export const parserState = {isDamaged: false};
+// The reader resets `isDamaged` before each page, and `hasDamagedStream` before each document.
+export const parserState = {isDamaged: false, hasDamagedStream: false};
 let areHooksInstalled = false;
 
 // Returns the exports of the module that exports `name`.
@@ -76,10 +76,16 @@ function installDamageHooks() {
     },
   });
   wrapMethod("FlateStream", "readBlock", function (readBlock) {
-    readBlock();
-    if (!this.eof || !hasWrongChecksum(this)) return;
-    this.bufferLength = 0;
-    throw new utilities.FormatError("Wrong checksum in flate stream");
+    if (this.damage) throw this.damage;
+    try {
+      readBlock();
+      if (this.eof && hasWrongChecksum(this)) throw new utilities.FormatError("Wrong checksum in flate stream");
+    } catch (error) {
+      // None of the stream's data can be trusted.
+      Object.assign(this, {bufferLength: 0, eof: false, damage: error});
+      parserState.hasDamagedStream = true;
+      throw error;
+    }
   });
   wrapMethod("PartialEvaluator", "getOperatorList", (getOperatorList, options) => {
     parserState.isDamaged ||= hasZeroedSector(options.stream.getBytes());
@@ -104,12 +110,15 @@ function installDamageHooks() {
 function findGlyphText(font, {originalCharCode: code, unicode}) {
   if (UNICODE_CMAP_NAME.test(font.cMap?.name)) return String.fromCharCode(code);
   if (font.hasUnknownCharacters) return "\ufffd";
+  if (/dingbats/i.test(font.name) && !/[^\0-\xff]/.test(unicode)) {
+    return String.fromCharCode(findModule("getDingbatsGlyphsUnicode").getDingbatsGlyphsUnicode()[font.differences[code] || font.defaultEncoding[code]] ?? 0xfffd);
+  }
   if (!font.toUnicode.has(code)) {
     // TeX names a glyph of a bitmap font by its code.
     if (font.differences[code] === `a${code}`) return TEX_CHARACTERS[code] ?? unicode;
     if (font.composite || font.differences[code]) return "\ufffd";
   }
-  const isSymbolCode = /^[\uf020-\uf0ff]$/.test(unicode) || (/wingdings/i.test(font.name) && /^[!-\xff]$/.test(unicode));
+  const isSymbolCode = /^[\uf020-\uf0ff]$/.test(unicode) || (/wingdings|webdings/i.test(font.name) && /^[!-\xff]$/.test(unicode));
   return isSymbolCode ? (convertSymbolCode(font.name, unicode.charCodeAt(0)) ?? "\ufffd") : unicode;
 }
 

@@ -14,7 +14,7 @@ const MAX_RULE_THICKNESS = 3.1;
 const MAX_RULE_SLANT = 0.6;
 // A smaller spacing between the glyphs of a string is tracking, and a larger one lays out columns. In font sizes.
 const MAX_LETTER_SPACING = 0.5;
-const GLYPH_HEIGHT = 0.66; // Of a digit, in font sizes.
+export const GLYPH_HEIGHT = 0.66; // Of a digit, in font sizes.
 const STROKE_MODES = [1, 5];
 const INVISIBLE_MODES = [3, 7];
 const COORDINATE_COUNTS = {moveTo: 2, lineTo: 2, curveTo: 6, curveTo2: 4, curveTo3: 4, closePath: 0, rectangle: 4};
@@ -49,7 +49,7 @@ class Interpreter {
     this.#layers = layers;
     this.#initialState = {
       matrix: transform, clip: {left: 0, top: 0, right: width, bottom: height}, fillColor: BLACK, strokeColor: BLACK, fillAlpha: 1, strokeAlpha: 1,
-      fontSize: 0, charSpacing: 0, wordSpacing: 0, horizontalScale: 1, leading: 0, rise: 0, renderingMode: 0,
+      lineWidth: 1, fontSize: 0, charSpacing: 0, wordSpacing: 0, horizontalScale: 1, leading: 0, rise: 0, renderingMode: 0,
     };
     this.#state = {...this.#initialState};
   }
@@ -69,11 +69,16 @@ class Interpreter {
   setGState(entries) {
     for (const [key, value] of entries) {
       if (key === "Font") this.setFont(...value);
+      if (key === "LW") this.setLineWidth(value);
       if (key === "ca") this.#state.fillAlpha = value;
       if (key === "CA") this.#state.strokeAlpha = value;
       if (key === "BM") this.#state.isBlended = value !== "source-over";
       if (key === "SMask") this.#state.isMasked = Boolean(value);
     }
+  }
+
+  setLineWidth(width) {
+    this.#state.lineWidth = width;
   }
 
   setFillRGBColor(...color) {
@@ -279,13 +284,15 @@ class Interpreter {
     if (!(height > 0)) return;
     const {renderingMode, fillColor, strokeColor, fillAlpha, strokeAlpha, clip, annotationId} = this.#state;
     // The matrix of a Type 3 font may mirror its glyphs, so their top is taken from the direction of the line.
-    const box = transformRectangle([a / scale, b / scale, b / scale, -a / scale, x, y], [0, 0, width * scale, GLYPH_HEIGHT * height]);
+    const [upX, upY] = [(GLYPH_HEIGHT * height * b) / scale, (-GLYPH_HEIGHT * height * a) / scale];
+    const [left, right] = [Math.min(a * width, 0) + Math.min(upX, 0) + x, Math.max(a * width, 0) + Math.max(upX, 0) + x];
+    const [top, bottom] = [Math.min(b * width, 0) + Math.min(upY, 0) + y, Math.max(b * width, 0) + Math.max(upY, 0) + y];
     const isStroked = STROKE_MODES.includes(renderingMode);
     this.glyphs.push({
-      ...box, text, x, y, angle: Math.atan2(b, a), width: width * scale, size: height, letterSpacing: letterSpacing * scale,
+      left, top, right, bottom, baseline: y, text, x, y, angle: Math.atan2(b, a), width: width * scale, size: height, letterSpacing: letterSpacing * scale,
       color: renderingMode === 0 ? fillColor : isStroked ? strokeColor : null,
       isInvisible: INVISIBLE_MODES.includes(renderingMode) || (isStroked ? strokeAlpha : fillAlpha) === 0,
-      isStruck: false, isClipped: !containsPoint(clip, getCenter(box)),
+      isStruck: false, isClipped: !containsPoint(clip, [(left + right) / 2, (top + bottom) / 2]),
       order: this.#order++, objectIndex: this.#objectIndex, operatorIndex, annotationId,
     });
   }
@@ -309,7 +316,7 @@ class Interpreter {
   #addRecord(records, box, properties) {
     const visibleBox = intersectBoxes(box, this.#state.clip);
     if (this.#isHidden() || !(getWidth(visibleBox) >= 0 && getHeight(visibleBox) >= 0)) return;
-    records.push({...visibleBox, ...properties, order: this.#order++, annotationId: this.#state.annotationId});
+    records.push(Object.assign(visibleBox, properties, {order: this.#order++, annotationId: this.#state.annotationId}));
   }
 
   #addRules(segments, color) {
@@ -334,11 +341,16 @@ class Interpreter {
     });
   }
 
-  // A frame with rounded corners is no shape.
+  // A frame with rounded corners is no shape. A thick line is a background, such as a highlight, and no strike.
   #strokePath() {
-    const color = this.#state.strokeColor;
+    const {strokeColor: color, lineWidth, matrix} = this.#state;
+    const radius = (lineWidth * Math.sqrt(Math.abs(matrix[0] * matrix[3] - matrix[1] * matrix[2]))) / 2;
     for (const {points, segments, isCurved} of this.#subpaths) {
-      this.#addRules(segments, color);
+      if (radius <= MAX_RULE_THICKNESS) this.#addRules(segments, color);
+      for (const {left, top, right, bottom} of radius > MAX_RULE_THICKNESS ? segments.map(boundPoints) : []) {
+        const box = {left: left - radius, top: top - radius, right: right + radius, bottom: bottom + radius};
+        this.#addRecord(this.areas, box, {kind: "rectangle", color, isFilled: true});
+      }
       const box = boundPoints(points);
       const ruleLength = segments.filter(isAxisParallel).reduce((sum, [a, b]) => sum + Math.hypot(a[0] - b[0], a[1] - b[1]), 0);
       const isFrame = (!isCurved && segments.every(isAxisParallel)) || ruleLength >= getWidth(box) + getHeight(box);

@@ -4,6 +4,7 @@ import {createChunk, formatChunk, labelFootnotes, listChunks} from "./pdf_chunks
 import {isHeader, listBlocks} from "./pdf_columns.js";
 import {BoxIndex, getCenter, getHeight, overlapsHorizontally, transformBox, transformPoint, uniteBoxes} from "./pdf_geometry.js";
 import {extractGrids} from "./pdf_grids.js";
+import {GLYPH_HEIGHT} from "./pdf_interpreter.js";
 import {listLines, splitFlows} from "./pdf_lines.js";
 import {listRows} from "./pdf_rows.js";
 
@@ -23,15 +24,20 @@ function createRotation(degrees) {
 }
 
 // Returns the `chunks` and `rules` in the coordinates of text with the direction `degrees`, and the `page` for listLines.
+// It moves the boxes of `glyphs` to those coordinates.
 function createFrame(degrees, glyphs, pageRules) {
   const rotation = createRotation(degrees);
   const rules = degrees % 90 === 0 ? pageRules.map((rule) => transformBox(rotation, rule)) : [];
   const uprightGlyphs = glyphs.map((glyph) => {
     const [left, baseline] = transformPoint(rotation, glyph.x, glyph.y);
-    return {...glyph, left, right: left + glyph.width, top: baseline - 0.66 * glyph.size, bottom: baseline, baseline};
+    return Object.assign(glyph, {left, right: left + glyph.width, top: baseline - GLYPH_HEIGHT * glyph.size, bottom: baseline, baseline});
   });
-  const page = {ruleIndex: new BoxIndex(rules), hasSpaceGlyphs: glyphs.some(({text}) => text === " ")};
-  return {degrees, rules, page, chunks: listChunks(uprightGlyphs, rules, page.ruleIndex)};
+  const ruleIndex = new BoxIndex(rules);
+  const chunks = listChunks(uprightGlyphs, rules, ruleIndex);
+  const spaceCount = glyphs.filter(({text}) => text === " ").length;
+  // TeX separates words only by their positions.
+  const omitsSpaces = chunks.flatMap((chunk) => chunk.glyphs.filter(({isSeparator}) => isSeparator)).length > 2 * spaceCount;
+  return {degrees, rules, chunks, page: {ruleIndex, hasSpaceGlyphs: spaceCount > 0 && !omitsSpaces, omitsSpaces}};
 }
 
 // Returns a chunk for `label`, a box with a text, on the baseline of the nearest text beside it.
@@ -81,8 +87,8 @@ export function layOutPage(glyphs, rules, labels, context) {
   const glyphsByDirection = new Map([[0, []]]);
   for (const glyph of glyphs) glyphsByDirection.get(findDirection(glyph))?.push(glyph) ?? glyphsByDirection.set(findDirection(glyph), [glyph]);
   const groups = [...glyphsByDirection].sort((a, b) => b[1].length - a[1].length);
-  const [main, ...turnedFrames] = groups.map(([degrees, frameGlyphs]) => createFrame(degrees, frameGlyphs, rules));
   const textBox = uniteBoxes(groups[0][1]);
+  const [main, ...turnedFrames] = groups.map(([degrees, frameGlyphs]) => createFrame(degrees, frameGlyphs, rules));
   const headings = turnedFrames.map((frame) => listTurnedHeadings(frame, textBox));
   const chunkIndex = new BoxIndex(main.chunks);
   const rotation = createRotation(main.degrees);

@@ -97,7 +97,7 @@ function countColumnEdges(lines, lineIndex, x) {
     for (; lines[index] && !lines[index].chunks.some(isAcross) && Math.abs(index - lineIndex) <= MAX_NEIGHBOR_COUNT; index += step) chunks.push(...lines[index].chunks);
     if (lines[index]?.chunks.length > 1 && lines[index].chunks.some(isAcross)) return 0;
   }
-  const isInTable = lines.slice(Math.max(lineIndex - 1, 0), lineIndex + 2).some((line) => line.chunks.length > 1);
+  const isInTable = lines.slice(Math.max(lineIndex - 3, 0), lineIndex + 4).some((line) => line.chunks.length > 1);
   return isInTable ? ["left", "right"].filter((side) => chunks.some((chunk) => isAtEdge(chunk[side]) || hasJunction(chunk))).length : 0;
 }
 
@@ -115,16 +115,18 @@ function splitTouchingCells(lines) {
 }
 
 // Returns "none", "space", "cell", "overlap", or "narrow" for a gap that is a space unless other lines have it too.
-function classifyGap(left, right, {ruleIndex, hasSpaceGlyphs}) {
+function classifyGap(left, right, {ruleIndex, hasSpaceGlyphs, omitsSpaces}) {
   const [last, first] = [left.glyphs.at(-1), right.glyphs[0]];
   const gap = (right.left - left.right) / Math.max(left.size, right.size);
   if (right.startsCell || hasRuleBetween(last, first, ruleIndex)) return "cell";
+  if (/[☐☑☒]$/.test(last.text) && /^\p{L}/u.test(first.text) && gap < MAX_JUSTIFIED_SPACE_WIDTH / 2) return "space";
   if (left.isLabel || right.isLabel) return gap > MAX_SPACE_WIDTH || separatesDigits(last, first) ? "cell" : "space";
   if (gap < -MAX_KERNING) return "overlap";
   if (gap < MIN_SPACE_WIDTH) return "none";
   if (right.spaceCount === 1) return gap > MAX_JUSTIFIED_SPACE_WIDTH ? "cell" : "narrow";
+  if (omitsSpaces && gap < MAX_NUMBER_SPACE_WIDTH) return "space";
   // TeX prints no spaces, not even in justified text.
-  if (!hasSpaceGlyphs && first.objectIndex === last.objectIndex) return gap > MAX_JUSTIFIED_SPACE_WIDTH ? "cell" : "narrow";
+  if (omitsSpaces || (!hasSpaceGlyphs && first.objectIndex === last.objectIndex)) return gap > MAX_JUSTIFIED_SPACE_WIDTH ? "cell" : "narrow";
   return gap > (separatesDigits(last, first) ? MAX_DIGIT_GAP : MAX_SPACE_WIDTH) ? "cell" : "narrow";
 }
 
@@ -152,7 +154,7 @@ function isFreeInLines(left, right, lines) {
   return freeLines.length > MIN_ALIGNED_GAP_FRACTION * lines.length;
 }
 
-function resolveNarrowGaps({chunks, baseline, size}, gaps, neighbors, hasSpaceGlyphs) {
+function resolveNarrowGaps({chunks, baseline, size}, gaps, neighbors, {hasSpaceGlyphs, omitsSpaces}) {
   const listWithin = (distance) => neighbors.filter((line) => line.chunks.length > 1 && Math.abs(line.baseline - baseline) < distance * size);
   const isColumnGap = (left, right) => {
     if (isSeparateText(left, right) && isFreeInLines(left, right, listWithin(MAX_TABLE_HEIGHT))) return true;
@@ -161,7 +163,7 @@ function resolveNarrowGaps({chunks, baseline, size}, gaps, neighbors, hasSpaceGl
   const narrowIndexes = [...gaps.keys()].filter((index) => gaps[index] === "narrow");
   const measureWidth = (index) => (chunks[index + 1].left - chunks[index].right) / size;
   const measureMaxWordGap = (index) => (MAX_WORD_GAP_RATIO * measureWordGap(chunks.slice(index, index + 2))) / size;
-  const otherIndexes = narrowIndexes.filter((index) => isSeparateText(chunks[index], chunks[index + 1]) || measureWidth(index) > measureMaxWordGap(index));
+  const otherIndexes = narrowIndexes.filter((index) => (!omitsSpaces && isSeparateText(chunks[index], chunks[index + 1])) || measureWidth(index) > measureMaxWordGap(index));
   const alignedIndexes = otherIndexes.filter((index) => isColumnGap(chunks[index], chunks[index + 1]));
   const isRow = gaps.includes("cell") || alignedIndexes.length >= MIN_ALIGNED_GAP_FRACTION * otherIndexes.length;
   const widths = narrowIndexes.map(measureWidth);
@@ -196,12 +198,12 @@ function buildFragments({chunks}, gaps) {
   return joinListMarker(fragments).map((fragment) => ({...fragment, text: formatChunk(fragment)}));
 }
 
-// Returns the lines of `chunks` from the top. `page` has the `ruleIndex`, and `hasSpaceGlyphs`.
+// Returns the lines of `chunks` from the top. `page` has the `ruleIndex`, `hasSpaceGlyphs` and `omitsSpaces`.
 export function listLines(chunks, page) {
   const lines = groupByBaseline(splitTouchingCells(groupByBaseline(chunks)));
   return lines.map((line, index) => {
     const gaps = line.chunks.slice(1).map((chunk, position) => classifyGap(line.chunks[position], chunk, page));
-    resolveNarrowGaps(line, gaps, lines.slice(Math.max(index - MAX_NEIGHBOR_COUNT, 0), index + MAX_NEIGHBOR_COUNT + 1).filter((other) => other !== line), page.hasSpaceGlyphs);
+    resolveNarrowGaps(line, gaps, lines.slice(Math.max(index - MAX_NEIGHBOR_COUNT, 0), index + MAX_NEIGHBOR_COUNT + 1).filter((other) => other !== line), page);
     return {baseline: line.baseline, size: line.size, fragments: buildFragments(line, gaps)};
   });
 }

@@ -29,7 +29,7 @@ async function readPage(page, layers, context) {
   const content = removeDecorations(interpretPage(await page.getOperatorList(), viewport, layers), annotations);
   const shownGlyphs = selectShownGlyphs(content);
   const rules = applyStrikes(shownGlyphs, content.rules);
-  const {glyphs, labels, comments} = applyAnnotations(shownGlyphs, annotations, viewport.transform);
+  const {glyphs, labels, comments} = applyAnnotations(shownGlyphs, content.glyphs, annotations, viewport.transform);
   if (!hasReadableText([...glyphs, ...labels], content.areas, viewport)) return null;
   const pictures = listPictures(content.areas, shownGlyphs, {left: 0, top: 0, right: viewport.width, bottom: viewport.height});
   if (parserState.isDamaged) comments.push(markUnreadable("damaged part of the page"));
@@ -56,13 +56,14 @@ async function readPages(pdf, maxTextLength) {
 
 async function readDocument(bytes, maxTextLength) {
   installPdfHooks();
+  parserState.hasDamagedStream = false;
   const task = globalThis.pdfjsLib.getDocument({data: bytes, isEvalSupported: false, disableFontFace: true, useSystemFonts: false, verbosity: 0});
   try {
     const pdf = await task.promise.catch(({name}) => {
       throw new DocumentError(name === "PasswordException" ? "encrypted" : "damaged");
     });
     const texts = await readPages(pdf, maxTextLength);
-    if (texts.every((text) => text === null)) throw new DocumentError(parserState.isDamaged ? "damaged" : "scanned");
+    if (texts.every((text) => text === null)) throw new DocumentError(parserState.isDamaged || parserState.hasDamagedStream ? "damaged" : "scanned");
     return texts;
   } finally {
     await task.destroy();

@@ -45,7 +45,8 @@ export function formatCells(cells) {
   const isList = cells.some(isValueList);
   const countItems = (fragments) => joinCellLines(fragments, true).split("; ").length;
   const counts = cells.filter((fragments, index) => isValueList(fragments) || index === 0).map(countItems).filter((count) => count > 1);
-  return {texts: cells.map((fragments) => joinCellLines(fragments, isList)), isUnclear: isList && new Set(counts).size > 1};
+  const hasUnpairedValue = countItems(cells[0]) > 1 && cells.some((fragments) => fragments.length === 1 && isValue(fragments[0]) && !fragments[0].spansRows);
+  return {texts: cells.map((fragments) => joinCellLines(fragments, isList)), isUnclear: isList && (new Set(counts).size > 1 || hasUnpairedValue)};
 }
 
 // Whether `lines`, which are painted column by column, are rows of their own.

@@ -46,7 +46,8 @@ function removeOverprints(glyphs) {
   const index = new BoxIndex(glyphs);
   return glyphs.filter((glyph) => {
     const isCopy = ({text, x, y, order}) => text === glyph.text && order < glyph.order && Math.hypot(x - glyph.x, y - glyph.y) < MAX_OVERPRINT_OFFSET * glyph.size;
-    return !index.findBoxes(glyph).some(isCopy);
+    // The glyphs of a font without widths all have one position.
+    return Math.abs(glyph.width) < MAX_OVERPRINT_OFFSET * glyph.size || !index.findBoxes(glyph).some(isCopy);
   });
 }
 
@@ -59,10 +60,17 @@ function markCutNumber(glyph, neighbors) {
   return before || after ? {...glyph, text: before + glyph.text + after} : glyph;
 }
 
+// Underscores in a row are the blank of a form, and may lie under its value.
+function isBlankOfForm(glyphs, index) {
+  return glyphs[index].text === "_" && [-2, -1, 0].some((start) => [0, 1, 2].every((offset) => glyphs[index + start + offset]?.text === "_"));
+}
+
 // Returns the glyphs that the page shows.
 export function selectShownGlyphs({glyphs, areas}) {
   const areaIndex = new BoxIndex(areas);
-  const shownGlyphs = glyphs.flatMap((glyph, index) => (isShown(glyph, areaIndex) ? [markCutNumber(glyph, [glyphs[index - 1], glyphs[index + 1]])] : []));
+  const shownGlyphs = glyphs.flatMap((glyph, index) => {
+    return isShown(glyph, areaIndex) && !isBlankOfForm(glyphs, index) ? [markCutNumber(glyph, [glyphs[index - 1], glyphs[index + 1]])] : [];
+  });
   return removeOverprints(shownGlyphs);
 }
 
@@ -79,7 +87,7 @@ export function applyStrikes(glyphs, rules) {
       const isParallel = Math.abs((isHorizontal ? Math.sin : Math.cos)(glyph.angle)) < 0.05;
       return isParallel && offsets[along] <= getLength(rule) / 2 && offsets[across] <= MAX_STRIKE_OFFSET * getThickness(glyph);
     });
-    const [first] = crossedGlyphs;
+    const first = crossedGlyphs.find(({text}) => /[\p{L}\p{N}\ufffd]/u.test(text));
     if (!first || getLength(rule) < 0.25 * first.size || (hasSameColor(rule.color, WHITE) && !hasSameColor(first.color, WHITE))) return true;
     if (rule.order < first.order && getLength(rule) > getLength(uniteBoxes(crossedGlyphs)) + 2 * MAX_STRIKE_OVERHANG * first.size) return true;
     for (const glyph of crossedGlyphs) glyph.isStruck = true;

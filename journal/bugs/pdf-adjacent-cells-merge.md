@@ -1,0 +1,10 @@
+# Two neighboring cells of a PDF became one number
+
+- **Found by.** An independent tester of the documents (a model).
+- **How it showed.** `Maize | 1 | 200` became `Maize | | 1 200`, and a default HTML table lost its columns.
+- **Cause.** Words under one font size apart were joined, and the readers saw no borders.
+- **Fix.** A border, a wide gap, or a gap without a space glyph that other rows share ends a cell. Cells that touch are split where other rows both end and start a text, and digits with only half of that evidence are marked.
+- **Open.** Without borders and padding, two touching cells look like one text. If no other row has an edge there, they still arrive as the page shows them, joined. Splitting at every new text object was rejected,
+  because a bold digit, a strike, and a dash in Word start one too.
+- **Cost.** See [one-document-reader.md](../one-document-reader.md).
+- **Test.** `touching-cells`, the HTML cases and the generated tables in `tests/pages/test_pdf_text.py`, and `test_touching_cells_without_other_evidence_are_separated`, which is expected to fail.
