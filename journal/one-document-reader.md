@@ -27,10 +27,10 @@ those words could tell two cells from one number.
 | Writer | Tables | With an unmarked change | With a mark |
 |---|---|---|---|
 | The generator's operators | 2,500 | 0 | 14 |
-| Chromium | 1,000 | 0 | 7 |
+| Chromium | 1,000 | 0 | 6 |
 | LibreOffice 7.4, from the same HTML | 300 | 5 | 11 |
 
-These seeds also guided the rules, so new ones can find more. LibreOffice's five have no borders and no padding, so that two cells touch: see [the bug](bugs/pdf-adjacent-cells-merge.md).
+The first two rows use seeds from 10,000, which guided no rule. LibreOffice's five have no borders and no padding, so that two cells touch: see [the bug](bugs/pdf-adjacent-cells-merge.md).
 Of 240 damaged copies of each of four files (a flipped bit, a zeroed sector, a truncation), two gave other text without a message. Both had a flipped bit in a font's uncompressed widths, which no checksum covers.
 
 ## Cost
