@@ -11,6 +11,7 @@
 #include "api/request_summary.h"
 #include "base/json_lines.h"
 #include "net/http/gated_responder.h"
+#include "request/api_dialect.h"
 
 namespace codedlm::api {
 namespace {
@@ -96,7 +97,7 @@ class AnswerStream final : public SlicedWriter {
     const size_t index = formatter_.GetTokenCount();
     if (serializer_) {
       WriteChunkPart({});
-    } else if (continuation_update_ && (dialect_ ? event_count_ : index) >= first_token_index_) {
+    } else if (continuation_update_ && HasCaughtUp()) {
       WriteContinuationUpdate();
     } else if (dialect_) {
       return WriteNextEvents() || WriteChangedState();
@@ -217,11 +218,22 @@ class AnswerStream final : public SlicedWriter {
            progress_ != written_progress_;
   }
 
+  // Whether the events of earlier connections have all been skipped.
+  bool HasCaughtUp() const {
+    return (dialect_ ? event_count_ : formatter_.GetTokenCount()) >= first_token_index_;
+  }
+
+  // It repeats the id of the last event.
+  void WriteEmptyEvent() {
+    if (!dialect_) return WriteData(FormatJson(FormatEmptyChunk(*model_, *request_)));
+    const bool is_messages =
+        request::DecodeDialect(request_->spec.api_options) == request::ApiDialect::kMessages;
+    WriteEvent({{"type", is_messages ? "ping" : "keepalive"}});
+  }
+
   void WriteStateComment() {
-    if (comment_count_ >= kMaxConsecutiveCommentCount && !serializer_ && !dialect_ &&
-        formatter_.GetTokenCount() >= first_token_index_) {
-      WriteData(FormatJson(FormatEmptyChunk(*model_, *request_)));
-    }
+    if (comment_count_ >= kMaxConsecutiveCommentCount && !serializer_ && HasCaughtUp())
+      WriteEmptyEvent();
     written_pause_reason_ = pause_reason_;
     written_progress_ = progress_;
     if (!pause_reason_.empty()) return WriteComment("paused: " + pause_reason_);

@@ -76,7 +76,9 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
     uint64_t process_id = 0;
   };
   struct OwnJob {
-    bool MayRunAtPeer() const { return crash_count + lost_peers.size() < kIsolationCrashCount; }
+    bool MayRunAtPeer() const {
+      return !job.is_correction && crash_count + lost_peers.size() < kIsolationCrashCount;
+    }
 
     InferenceJob job;  // With every token received so far.
     RedundantCopies<InferenceJob> job_copies{job};

@@ -95,6 +95,7 @@ class FleetGeneratorTest : public ::testing::Test {
       stations_[index]->specs[id] = spec;
       InferenceJob job{id, spec.prompt, prompt_length, spec.parameters};
       job.is_background = starts_background_jobs_;
+      job.is_correction = starts_corrections_;
       stations_[index]->fleet.StartJob(job);
     }
     scheduler_.RunFor(milliseconds(450));
@@ -153,6 +154,7 @@ class FleetGeneratorTest : public ::testing::Test {
   std::unique_ptr<Transport> script_;
   uint32_t job_count_ = 0;
   bool starts_background_jobs_ = false;
+  bool starts_corrections_ = false;
 };
 
 TEST_F(FleetGeneratorTest, HostKeepsTheCacheScopesOfUsersAndStationsApart) {
@@ -263,6 +265,13 @@ TEST_F(FleetGeneratorTest, AnswersContinueWhenPeersDieStallOrPause) {
   EXPECT_THAT(CountEngineJobs(), ElementsAre(12, 0, 0, 0));
   EXPECT_EQ(stations_[0]->engine.standbys.size(), 12);
   ExpectFullAnswers(0);
+}
+
+TEST_F(FleetGeneratorTest, CorrectionsStayAtHomeBesideIdlePeers) {
+  starts_corrections_ = true;
+  StartJobs(0, 20, 3000);
+  scheduler_.RunFor(seconds(10));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(20, 0, 0, 0));
 }
 
 TEST_F(FleetGeneratorTest, JobThatCrashesThreePeersInARowStaysAtHome) {

@@ -49,6 +49,7 @@ struct InferenceJob {
   std::map<std::string, uint32_t> cached_token_counts;
   // It runs only while no coordinator of the computing station has a job without this flag.
   bool is_background = false;
+  bool is_correction = false;  // It runs at no peer station, which may be the faulty one.
 
   bool operator==(const InferenceJob&) const = default;
 };

@@ -76,6 +76,7 @@ TEST_F(AuditorTest, CorrectionDoesNotPreferTheStationOfTheFailedAnswer) {
   const std::string correction_id = AwaitAudit(id).audit.correction_id;
   ASSERT_TRUE(RunUntil([&] { return GetGenerator(0).jobs.contains(correction_id); }));
   EXPECT_THAT(GetGenerator(0).jobs[correction_id].cached_token_counts, IsEmpty());
+  EXPECT_TRUE(GetGenerator(0).jobs[correction_id].is_correction);
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ std::map<std::string, uint32_t> CountCachedTokens(const StationState& state,
   auto position = finished.rbegin();
   for (size_t index = 0; index < std::min(finished.size(), kMaxComparedRequestCount); ++index) {
     const RequestRecord& earlier = *position++->second->record;
-    // A correction must not prefer the station that has miscomputed its prompt.
+    // A batch's repeated line must not prefer the station that has miscomputed it.
     if (earlier.station_names.empty() || earlier.spec.cache_partition != spec.cache_partition ||
         earlier.audit.state == AuditState::kFailed) {
       continue;
@@ -166,7 +166,8 @@ void JobRunner::StartJob(const RequestEntry& entry) {
                    .cache_scope = spec.GetCacheScope(),
                    .crash_count = static_cast<uint32_t>(entry.run_record.crashes.crashes.size()),
                    .cached_token_counts = CountCachedTokens(mirror_.GetState(), spec),
-                   .is_background = spec.is_background};
+                   .is_background = spec.is_background,
+                   .is_correction = request.audit.correction_depth > 0};
   if (!request.station_names.empty()) job.last_station_name = request.station_names.back();
   job.tokens.insert(job.tokens.end(), request.answer.begin(), request.answer.end());
   generator_.StartJob(std::move(job));
