@@ -47,9 +47,14 @@ Status CreateKey(client::StationClient& client, const std::string& user) {
   CODEDLM_RETURN_IF_ERROR(CheckStationUserName(user));
   const std::string body = FormatJson({{"user", user}});
   const net::HttpHeaders headers = {{api::kKeyNonceHeader, client::DrawIdempotencyKey()}};
-  CODEDLM_ASSIGN_OR_RETURN(const Json key, client.SendCommand({"POST", "/v1/keys", headers, body}));
-  fmt::print("{}\n", key.at("key").get<std::string>());
-  return {};
+  CODEDLM_ASSIGN_OR_RETURN(const Json reply,
+                           client.SendCommand({"POST", "/v1/keys", headers, body}));
+  const std::string key = reply.at("key");
+  if (std::puts(key.c_str()) != EOF && std::fflush(stdout) == 0) return {};
+  const Status revocation = client.SendCommand({"DELETE", "/v1/keys/" + key}).GetStatus();
+  return MakeError(StatusCode::kIoError, "a write to standard output failed, so the new key {}",
+                   revocation.IsOk() ? "was revoked"
+                                     : fmt::format("is lost; run 'codedlm key revoke {}'", user));
 }
 
 CommandRegistration::Action DefineKeyCreate(CLI::App& command) {

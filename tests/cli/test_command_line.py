@@ -112,6 +112,12 @@ def test_command_fails_if_it_cannot_write_its_output(run_client, arguments):
     assert "a write to standard output failed" in result.stderr
 
 
+def test_key_that_cannot_be_written_is_revoked(run_client):
+    with open("/dev/full", "w") as full_device:
+        assert "was revoked" in run_client("key", "create", "dee", stdout=full_device).stderr
+    assert run_client("key", "create", "dee").stdout.startswith("cdlm-user-")
+
+
 @pytest.mark.parametrize("is_ask", [True, False], ids=["ask", "tokenize"])
 def test_command_fails_if_it_cannot_read_its_whole_input(shared_station, tiny_model, is_ask):
     arguments = (
