@@ -68,6 +68,6 @@ The goal of less code than 0.4.0 is missed, and no cleanup reaches it:
 
 These come from reading the code, and have no test:
 
-- A tampered device can report that it has reverted its files, and so roll back every update until it is switched off.
 - A coordinator that cannot hear one board can end a rollout early, which loses the configuration to roll back to.
-- A rollback of the removal of `api_key_file` makes that file's key valid again.
+
+Two further ones were real: [a tampered device's rollback](bugs/tampered-device-rolls-back-updates.md), and [the key of `api_key_file`](bugs/rollback-revives-key-file.md).

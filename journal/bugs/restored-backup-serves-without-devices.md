@@ -34,4 +34,14 @@ None beyond those pages'.
 
 `MemberTrustTest.LimitRestoredBackupServesUntilADeviceAnswers`.
 
-Since 0.5.0, what remains is a [limit](../../docs/design/store.md#limits) beyond the store's fault model.
+## Closed for users in 0.6.0
+
+Clients now go to a peer station themselves, so the second rejected approach became cheap. Until k + f devices have answered a start, users' keys get 503 on every route but the diagnostic ones.
+A station that has re-encoded needs only its present k + f, because it would otherwise never serve again.
+
+**Cost.** After a power cut of all voters, a station with fewer devices than that no longer hands users' requests to its peers. Stock clients without `codedlm proxy` get 503. A station whose devices are up loses nothing.
+
+**What remains,** by the argument above: the backup's administrator's key works until a device answers, because an operator must be able to approve blank boards. A write that no device has learned is lost without a report.
+
+**Tests.** `MemberTrustTest.RestoredBackupIsNeverConfirmedByTheDevices` and `StartWithoutDevicesIsConfirmedByThoseThatTheStationComputesWith`, and `test_restored_backup_serves_no_user_while_the_devices_are_off` in
+`tests/boards/test_restored_backup.py`. `test_restored_backup_refuses_the_replaced_administrator_key_while_the_devices_are_off` there is expected to fail.

@@ -39,4 +39,15 @@ Refusing the command without devices would leave a station that has also lost it
 `RecoveryTest.OldDisksFormNoQuorumAfterAnUnfinishedReplacement` and `RevisionProtectorTest.DeviceWithARecordOfALaterEpochConfirmsNoWrite`.
 `EpochChangeTest.LimitReplacedDisksConfirmAWriteAfterAcceptLossWithoutDevices` shows the open case.
 
-Since 0.5.0, what remains is a [limit](../../docs/design/store.md#limits) beyond the store's fault model.
+## Closed in 0.6.0
+
+Only one history can continue, but the other need not have served users, and the choice need not be silent. A loss that is accepted without k + f devices now starts the same check as a
+[start without devices](restored-backup-serves-without-devices.md), at the accepted revision. Until the devices have answered it, only the administrator is served. If the old pair has
+confirmed a write, the devices show it, and the store stops before any disk is overwritten. The operator then keeps the old pair's history with a blank third card, or accepts this loss too.
+
+Letting the new epoch yield by itself was rejected, because it would discard the administrator's writes, and a card that merely turns up later looks the same.
+
+**Cost.** The devices cannot tell when a revision was confirmed. If the surviving disk was behind, the operator must therefore accept the loss again when they return.
+The devices learn the new epoch about a second after they have answered, and a power cut in that second leaves the former case.
+
+**Test.** `EpochChangeTest.WriteOfReplacedDisksAfterAcceptLossWithoutDevicesIsNotDiscarded`, which replaces the test of the limit.

@@ -128,6 +128,23 @@ Status PrepareCoordinatorFiles(const station::StationDirectory& directory, bool 
                    "--new-api-key` replaces the key");
 }
 
+Status DeliverLostKeyChange(const station::StationDirectory& directory) {
+  CODEDLM_ASSIGN_OR_RETURN(const station::SpecRecord record, directory.ReadRecord());
+  CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadEnrolledSpec());
+  CODEDLM_ASSIGN_OR_RETURN(const auto replies, FetchSpecReplies(directory, {spec}));
+  for (const SpecReply& reply : replies) {
+    if (reply.has_store || !record.DescendsFrom(reply.record.revision) ||
+        record.content.api_key_digest == reply.record.content.api_key_digest) {
+      continue;
+    }
+    const Result<Json> result =
+        reply.client.FetchJsonOnce({"POST", "/v1/spec/copy", {}, station::FormatSpecCopy(record)});
+    CODEDLM_RETURN_IF_ERROR(
+        result.GetStatus().AddContext("cannot restore the change of the administrator's key"));
+  }
+  return {};
+}
+
 Result<std::string> ExportSpec(const station::StationDirectory& directory) {
   CODEDLM_ASSIGN_OR_RETURN(const File lock, LockStationDirectory(directory));
   CODEDLM_ASSIGN_OR_RETURN(const std::optional<SpecReply> reply, FetchSpec(directory));

@@ -39,6 +39,10 @@ Status CheckDirectoryIsCurrent(const station::StationDirectory& directory,
 // of the spec, so they must get a new administrator's key.
 Status PrepareCoordinatorFiles(const station::StationDirectory& directory, bool replaces_api_key);
 
+// Gives the directory's record to each coordinator that lacks the store and has an ancestor of it
+// with another key. Call it before a loss is accepted, so that the replaced key never works again.
+Status DeliverLostKeyChange(const station::StationDirectory& directory);
+
 // Writes the station's spec into `directory`, and returns a report.
 Result<std::string> ExportSpec(const station::StationDirectory& directory);
 

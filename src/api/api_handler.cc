@@ -11,6 +11,24 @@
 namespace codedlm::api {
 namespace {
 
+// The reads that a key may use although the mirror cannot show that it is still valid. They return
+// nothing that a user has sent or received.
+constexpr std::array<std::string_view, 14> kDiagnosticPaths = {
+    "/v1/status",
+    "/v1/status/history",
+    "/v1/fleet",
+    "/v1/peers",
+    "/v1/models",
+    "/v1/models/**",
+    "/v1/library",
+    "/v1/spec",
+    "/v1/maintenance",
+    "/v1/maintenance/drains/coordinator/revision",
+    "/v1/boards/spec",
+    "/v1/boards/history",
+    "/v1/https-certificate",
+    "/v1/store/accept-loss/revision"};
+
 // Clients append an SDK's paths to a base URL that users write with or without "/v1" and a final
 // "/".
 std::string NormalizePath(const std::string& path) {
@@ -83,21 +101,21 @@ void ApiHandler::CheckHeaders(const net::HttpRequest& request, bool has_body,
          fmt::format("{} sent more than {} requests per second", client, kRequestsPerSecond)}));
   }
   const std::string_view key = GetBearerToken(request);
-  // A read may use a mirror that is not current, but a write must not trust that mirror's keys.
-  const bool is_write = user && (request.method == "POST" || request.method == "DELETE");
-  const bool needs_store =
-      user == kAdministratorUser
-          ? is_write && !context_.log.CheckStoreAccess().IsOk() && !WorksWithoutStore(request)
-          : key.starts_with(kUserKeyPrefix) || key.starts_with(cooperative::kMemberKeyPrefix);
-  if (!needs_store) return on_checked(FindRefusal(request, has_body, {}));
-  if (const Status access = context_.log.CheckStoreAccess(); !access.IsOk() && !is_write) {
-    return on_checked(FindRefusal(request, has_body, access));
+  const bool needs_store = !WorksWithoutStore(request);
+  const bool is_user_key =
+      user != kAdministratorUser &&
+      (key.starts_with(kUserKeyPrefix) || key.starts_with(cooperative::kMemberKeyPrefix));
+  if (!needs_store) {
+    const Status access = is_user_key ? context_.log.CheckStoreAccess() : Status();
+    if (!is_user_key || !access.IsOk()) return on_checked(FindRefusal(request, has_body, access));
   }
-  // Another replica may have created or revoked the key a moment ago.
+  // Another replica may have created, replaced or revoked the key a moment ago.
   context_.log.SynchronizeMirror(
-      guard_.WrapCallback([this, request, has_body, is_write, on_checked](const Status& status) {
+      guard_.WrapCallback([this, request, has_body, on_checked](Status status) {
+        if (status.IsOk()) status = CheckStoreWitnesses(request);
         std::optional<net::HttpResponse> refusal = FindRefusal(request, has_body, status);
-        if (!refusal && is_write && !status.IsOk()) refusal = MakeErrorResponse(status);
+        if (!refusal && !status.IsOk() && !WorksWithoutStore(request))
+          refusal = MakeErrorResponse(status);
         on_checked(std::move(refusal));
       }));
 }
@@ -121,6 +139,11 @@ void ApiHandler::HandleRequest(net::HttpRequest request,
   const std::string client = dispatch.user.empty() ? request.client_address : dispatch.user;
   RouteCall call{std::move(request), std::move(dispatch.path_argument), std::move(dispatch.user),
                  std::move(responder)};
+  call.check_key = [this, user = call.user,
+                    credentials = net::HttpRequest{.headers = call.request.headers}]() -> Status {
+    if (FindUser(credentials) == user) return {};
+    return {StatusCode::kPermissionDenied, "the API key was replaced or revoked during this call"};
+  };
   context_.scheduler.RunOnLoop(client, [route = dispatch.route, call = std::move(call)]() mutable {
     if (call.responder->IsWritable()) route->handle(std::move(call));
   });
@@ -129,7 +152,19 @@ void ApiHandler::HandleRequest(net::HttpRequest request,
 bool ApiHandler::WorksWithoutStore(const net::HttpRequest& request) const {
   const auto resolution = ResolveRequest(request);
   const auto* dispatch = std::get_if<Dispatch>(&resolution);
-  return dispatch == nullptr || dispatch->route->works_without_store;
+  if (dispatch == nullptr || dispatch->route->access == Access::kPublic) return true;
+  const Route& route = *dispatch->route;
+  return route.method == "GET" ? std::ranges::count(kDiagnosticPaths, route.path_pattern) > 0
+                               : route.works_without_store;
+}
+
+Status ApiHandler::CheckStoreWitnesses(const net::HttpRequest& request) const {
+  const station::CoordinatorConfig& config = context_.options.config;
+  const coordinator::MaintenanceRecord maintenance =
+      context_.log.GetMaintenanceRecord().value_or(coordinator::MaintenanceRecord());
+  const Status status = context_.options.check_store_witnesses(
+      maintenance.GetDataShardCount(config.device_count, config.data_shard_count));
+  return status.IsOk() || FindUser(request) == kAdministratorUser ? Status() : status;
 }
 
 // A command with a revision does not depend on its connection. Any other call ends with it.

@@ -52,6 +52,8 @@ class ApiHandler final : public net::HttpHandler {
   // Returns the route if the request may use it, and otherwise the response.
   std::variant<Dispatch, net::HttpResponse> ResolveRequest(const net::HttpRequest& request) const;
   bool WorksWithoutStore(const net::HttpRequest& request) const;
+  // Fails if the store may be a restored backup, unless `request` is the administrator's.
+  Status CheckStoreWitnesses(const net::HttpRequest& request) const;
   // `store_status` tells whether the mirror's API keys are current.
   std::optional<net::HttpResponse> FindRefusal(const net::HttpRequest& request, bool has_body,
                                                const Status& store_status) const;

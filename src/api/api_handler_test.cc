@@ -118,6 +118,7 @@ struct RecordingResponder : net::HttpResponder {
 class ApiHandlerTest : public ::testing::Test {
  protected:
   ApiHandlerTest() {
+    ON_CALL(log_, SynchronizeMirror).WillByDefault(::testing::InvokeArgument<0>(Status()));
     ON_CALL(log_, GetRequest).WillByDefault([this](auto, auto on_done) {
       on_done(coordinator::SharedRequest(record_));
     });
@@ -160,10 +161,13 @@ class ApiHandlerTest : public ::testing::Test {
   SingleModelCatalog models_{
       {.codec = *text::TextCodec::Load({}, 512, 100), .check_memory_fit = CheckMemoryFit}};
   WorkerPool worker_{loop_, 0};
-  ApiHandler handler_{
-      loop_, worker_, log_, {.models = &models_, .is_administrator_key = [](std::string_view key) {
-                               return key == "secret";
-                             }}};
+  Status witness_status_;
+  ApiHandler handler_{loop_,
+                      worker_,
+                      log_,
+                      {.models = &models_,
+                       .is_administrator_key = [](std::string_view key) { return key == "secret"; },
+                       .check_store_witnesses = [this](uint32_t) { return witness_status_; }}};
   std::shared_ptr<coordinator::RequestRecord> record_ =
       std::make_shared<coordinator::RequestRecord>(
           coordinator::RequestRecord{.id = "id", .state = coordinator::RequestState::kRunning});
@@ -332,7 +336,7 @@ TEST_F(ApiHandlerTest, ActiveRequestIsNeverGone) {
 TEST_F(ApiHandlerTest, EvidenceIsNotCalledUnknownWhileTheStoreIsUnreachable) {
   EXPECT_CALL(log_, SynchronizeMirror)
       .WillOnce(::testing::InvokeArgument<0>(store_error_))
-      .WillOnce(::testing::InvokeArgument<0>(Status()));
+      .WillRepeatedly(::testing::InvokeArgument<0>(Status()));
   EXPECT_EQ(SendRequest({.path = "/v1/evidence/file"}).status, 503);
   EXPECT_EQ(SendRequest({.path = "/v1/evidence/file"}).status, 404);
 }
@@ -385,6 +389,20 @@ TEST_F(ApiHandlerTest, UnknownKeyIsNotCalledInvalidWhileTheStoreIsUnreachable) {
   EXPECT_EQ(SendRequest({.path = "/healthz"}).status, 503);
 }
 
+TEST_F(ApiHandlerTest, StoreThatNoDevicesHaveConfirmedServesOnlyTheAdministrator) {
+  ON_CALL(log_, FindApiKey).WillByDefault(Return(coordinator::ApiKeyRecord{.user = "u"}));
+  witness_status_ = {StatusCode::kUnavailable, "no devices"};
+  EXPECT_CALL(log_, SubmitRequest).Times(0);
+  const std::string key = GenerateUserKey();
+  EXPECT_EQ(SendRequest({"POST", "/v1/completions", {}, R"({"prompt":"a"})"}, key).status, 503);
+  EXPECT_THAT(SendRequest({.path = "/v1/requests"}, key).body, HasSubstr("no devices"));
+  EXPECT_EQ(SendRequest({.path = "/v1/models"}, key).status, 200);
+  EXPECT_EQ(SendRequest({.path = "/v1/keys"}).status, 200);
+  // The restored content may lack the key.
+  ON_CALL(log_, FindApiKey).WillByDefault(Return(std::nullopt));
+  EXPECT_EQ(SendRequest({.path = "/v1/requests"}, key).status, 503);
+}
+
 TEST_F(ApiHandlerTest, WriteNeedsACurrentMirrorButAReadDoesNot) {
   ON_CALL(log_, FindApiKey).WillByDefault(Return(coordinator::ApiKeyRecord{.user = "u"}));
   ON_CALL(log_, CheckStoreAccess).WillByDefault(Return(store_error_));
@@ -399,13 +417,30 @@ TEST_F(ApiHandlerTest, WriteNeedsACurrentMirrorButAReadDoesNot) {
   EXPECT_EQ(SendRequest({.path = "/v1/models"}, key).status, 200);
 }
 
+TEST_F(ApiHandlerTest, NoKeyReadsAUsersDataUnlessTheMirrorIsCurrent) {
+  ON_CALL(log_, FindApiKey).WillByDefault(Return(coordinator::ApiKeyRecord{.user = "u"}));
+  ON_CALL(log_, SynchronizeMirror).WillByDefault(::testing::InvokeArgument<0>(store_error_));
+  record_->spec.user = "u";
+  record_->state = coordinator::RequestState::kLengthReached;
+  for (const Status& access : {Status(), store_error_}) {
+    ON_CALL(log_, CheckStoreAccess).WillByDefault(Return(access));
+    for (const std::string& key : {GenerateUserKey(), std::string("secret")}) {
+      for (const char* path : {"/v1/requests", "/v1/requests/id", "/v1/requests/id/stream",
+                               "/v1/files/id/content", "/v1/batches"}) {
+        EXPECT_EQ(SendRequest({.path = path}, key).status, 503) << path;
+      }
+      EXPECT_EQ(SendRequest({.path = "/v1/models"}, key).status, 200);
+    }
+  }
+}
+
 TEST_F(ApiHandlerTest, KeyIsCheckedAgainAfterARouteHasWaitedForTheStore) {
   coordinator::ApiKeyRecord api_key{.user = "u"};
   record_->spec.user = "u";
   ON_CALL(log_, FindApiKey).WillByDefault(::testing::ReturnPointee(&api_key));
-  ON_CALL(log_, CheckStoreAccess).WillByDefault(Return(store_error_));
+  int wait_count = 0;  // The handler's own wait is the first.
   ON_CALL(log_, SynchronizeMirror).WillByDefault([&](auto on_done) {
-    api_key.is_revoked = true;
+    api_key.is_revoked = ++wait_count > 1;
     on_done({});
   });
   ON_CALL(log_, GetRequest).WillByDefault([&](auto, auto on_done) {
@@ -414,6 +449,7 @@ TEST_F(ApiHandlerTest, KeyIsCheckedAgainAfterARouteHasWaitedForTheStore) {
   });
   for (const char* path : {"/v1/requests", "/v1/requests/id", "/v1/requests/id/stream"}) {
     api_key.is_revoked = false;
+    wait_count = 0;
     client_->on_writable = nullptr;
     client_ = std::make_shared<RecordingResponder>();
     EXPECT_EQ(SendRequest({.path = path}, GenerateUserKey()).status, 401) << path;

@@ -42,6 +42,12 @@ struct ApiOptions {
   std::function<Status(const std::string& text)> check_config;
   // As SpecReplica::IsAdministratorKey. ApiServer sets it.
   std::function<bool(std::string_view key)> is_administrator_key;
+  // As EtcdStore::CheckWitnesses.
+  std::function<Status(uint32_t data_shard_count)> check_store_witnesses = [](uint32_t) {
+    return Status();
+  };
+  // As EtcdStore::IdentifyLoss.
+  std::function<Result<int64_t>()> identify_store_loss;
   // As EtcdStore::AcceptLoss.
   std::function<Result<std::string>()> accept_store_loss;
   // As EtcdStore::IsReplaced.

@@ -19,7 +19,8 @@ Result<coordinator::Command> ParseCommand(const RouteCall& call, std::string res
   const net::HttpRequest& request = call.request;
   coordinator::Command command{
       .resource = std::move(resource),
-      .is_client_connected = [responder = call.responder] { return responder->IsClientWaiting(); }};
+      .is_client_connected = [responder = call.responder] { return responder->IsClientWaiting(); },
+      .check_key = call.check_key};
   CODEDLM_ASSIGN_OR_RETURN(command.expected_revision, ParseExpectedRevision(request));
   const std::string_view idempotency_key = net::GetHeader(request.headers, "idempotency-key");
   if (idempotency_key.empty() || !command.expected_revision) return command;

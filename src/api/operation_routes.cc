@@ -2,6 +2,7 @@
 #include "api/json_response.h"
 #include "api/route.h"
 #include "coordinator/control/audit/audit_writes.h"
+#include "station/operator_token.h"
 
 namespace codedlm::api {
 namespace {
@@ -22,6 +23,23 @@ void EndQuarantine(ApiContext& context, const RouteCall& call) {
       StatusCode::kNotFound, "there is no coordinator {}", AbbreviateJson(call.path_argument))));
 }
 
+Result<net::HttpResponse> AcceptStoreLoss(const ApiContext& context, const RouteCall& call) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto expected_id, ParseExpectedRevision(call.request));
+  CODEDLM_ASSIGN_OR_RETURN(const int64_t loss_id, context.options.identify_store_loss());
+  // The lost revisions may have replaced the API key. A client signs its call after a 401.
+  if (!GetBearerToken(call.request).starts_with(station::kOperatorTokenPrefix)) {
+    return MakeErrorResponse({401, "invalid_api_key",
+                              "without the store, the API key may be a replaced one; run 'codedlm "
+                              "store accept-loss' with --directory, which signs the call"});
+  }
+  if (expected_id ? *expected_id != loss_id : !call.responder->IsClientWaiting()) {
+    return MakeError(StatusCode::kConflict,
+                     "this call changed nothing, because the loss has changed since it was sent");
+  }
+  CODEDLM_ASSIGN_OR_RETURN(const std::string loss, context.options.accept_store_loss());
+  return MakeJsonResponse({{"accepted_loss", loss}});
+}
+
 }  // namespace
 
 void AddOperationRoutes(ApiContext& context, std::vector<Route>& routes) {
@@ -37,10 +55,16 @@ void AddOperationRoutes(ApiContext& context, std::vector<Route>& routes) {
                           });
                     }});
   routes.push_back(
+      {"GET", "/v1/store/accept-loss/revision", Access::kAdministrator, [&](const RouteCall& call) {
+         const Result<int64_t> id = context.options.identify_store_loss();
+         call.responder->SendResponse(id.IsOk() ? MakeJsonResponse({{"revision", *id}})
+                                                : MakeErrorResponse(id.GetStatus()));
+       }});
+  routes.push_back(
       {"POST", "/v1/store/accept-loss", Access::kAdministrator, [&](const RouteCall& call) {
-         const Result<std::string> loss = context.options.accept_store_loss();
-         call.responder->SendResponse(loss.IsOk() ? MakeJsonResponse({{"accepted_loss", *loss}})
-                                                  : MakeErrorResponse(loss.GetStatus()));
+         const Result<net::HttpResponse> response = AcceptStoreLoss(context, call);
+         call.responder->SendResponse(response.IsOk() ? *response
+                                                      : MakeErrorResponse(response.GetStatus()));
        }});
   routes.back().works_without_store = true;
 }

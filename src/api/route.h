@@ -35,6 +35,8 @@ struct RouteCall {
   std::string user;           // Empty for a public route.
   std::shared_ptr<net::HttpResponder> responder;
   std::string batch_id;  // Set if the station makes the call for a line of a batch, without a key.
+  // Fails with kPermissionDenied if the mirror no longer shows the request's key as that of `user`.
+  std::function<Status()> check_key = [] { return Status(); };
 };
 
 enum class Access { kPublic, kUser, kAdministrator };
@@ -49,6 +51,7 @@ struct Route {
   // Bounds the time for parsing a JSON body on the loop.
   size_t max_body_bytes = 64 << 10;
   // Whether the administrator's last known key may write through it while the store is unavailable.
+  // ApiHandler lists the reads that need no store.
   bool works_without_store = false;
 };
 

@@ -10,11 +10,18 @@ namespace codedlm::api {
 namespace {
 
 constexpr Duration kSpecCheckInterval = std::chrono::milliseconds(100);
+constexpr Duration kSpecSaveRetryDelay = std::chrono::seconds(5);
+
+bool NamesKeyFile(const station::SpecContent& content) {
+  const Result<station::StationSpec> spec = station::ParseSpecText(content.station_toml);
+  return spec.IsOk() && !admin::CheckDefaultKeyFile(*spec).IsOk();
+}
 
 }  // namespace
 
 SpecReplica::SpecReplica(EventLoop& loop, coordinator::RequestLog& log, const ApiOptions& options)
-    : log_(log),
+    : loop_(loop),
+      log_(log),
       config_(options.config),
       model_changer_(*options.model_changer),
       timer_(loop, kSpecCheckInterval, [this] { RunTick(); }) {}
@@ -29,12 +36,56 @@ Result<std::unique_ptr<SpecReplica>> SpecReplica::Create(EventLoop& loop,
   CODEDLM_ASSIGN_OR_RETURN(replica->running_content_,
                            station::ReadInstalledContent(config.directory));
   CODEDLM_ASSIGN_OR_RETURN(replica->local_record_, station::ReadLocalSpec(config.directory));
+  // The option api_key_file can name a file that the operator maintains outside the spec.
+  const std::string digest = station::FormatKeyDigest(config.api_key);
+  if (digest != replica->running_content_.api_key_digest) replica->file_key_digest_ = digest;
+  if (replica->local_record_.retired_key_digests.contains(replica->file_key_digest_)) {
+    spdlog::warn("api_key_file has a replaced key, so the key of the station's spec applies");
+  }
   replica->record_ = replica->local_record_;
+  replica->RetireFileKey(replica->record_);
+  if (replica->record_ != replica->local_record_) replica->SetLocalRecord(replica->record_);
   return replica;
+}
+
+// The removal of the option api_key_file replaces that file's key, which a rollback or a board's
+// revert must not restore with the option. The rollback of its addition replaces nothing.
+void SpecReplica::RetireFileKey(station::SpecRecord& record) const {
+  if (!file_key_digest_.empty() && file_key_digest_ != record.content.api_key_digest &&
+      record.rollback_reason.empty() && NamesKeyFile(running_content_) &&
+      !NamesKeyFile(record.content)) {
+    record.retired_key_digests.insert(file_key_digest_);
+  }
+}
+
+void SpecReplica::SetLocalRecord(station::SpecRecord record) {
+  local_record_ = std::move(record);
+  local_record_.rollout = {};
+  local_record_.stalled_boards.clear();
+  pending_copy_ = station::FormatSpecCopy(local_record_);
+}
+
+void SpecReplica::SaveLocalRecord() {
+  if (pending_copy_ == saved_copy_ || loop_.GetTime() < save_retry_time_) return;
+  const Status status = station::SaveCachedSpec(config_.directory, local_record_);
+  if (!status.IsOk() && save_retry_time_ == TimePoint())
+    spdlog::warn("cannot save a copy of the spec: {}", status.GetMessage());
+  save_retry_time_ = status.IsOk() ? TimePoint() : loop_.GetTime() + kSpecSaveRetryDelay;
+  if (status.IsOk()) saved_copy_ = pending_copy_;
+}
+
+void SpecReplica::AdoptRecord(const station::SpecRecord& record) {
+  SetLocalRecord(station::FastForwardSpec(local_record_, record));
+  record_ = stored_record_ ? MergeLocalRecord(*stored_record_) : local_record_;
+  SaveLocalRecord();
 }
 
 station::SpecRecord SpecReplica::MergeLocalRecord(const station::SpecRecord& stored) const {
   station::SpecRecord record = station::FastForwardSpec(stored, local_record_);
+  for (const std::string& digest : local_record_.retired_key_digests) {
+    if (digest != record.content.api_key_digest) record.retired_key_digests.insert(digest);
+  }
+  RetireFileKey(record);
   if (record.revision == stored.revision || !config_.has_https_chain) return record;
   // `codedlm enroll` can record a change that the station's boards cannot take one at a time.
   const auto previous = station::ParseSpecText(stored.content.station_toml);
@@ -49,14 +100,14 @@ const station::SpecRecord& SpecReplica::GetRecord() {
   if (log_.GetSpecText() == stored_text_) return record_;
   stored_text_ = log_.GetSpecText();
   const Result<station::SpecRecord> stored = station::ParseSpecRecord(stored_text_);
-  stored_revision_ = stored.IsOk() ? stored->revision : "";
+  stored_record_ = stored.IsOk() ? std::optional(*stored) : std::nullopt;
   record_ = stored.IsOk() ? MergeLocalRecord(*stored) : local_record_;
   return record_;
 }
 
 bool SpecReplica::IsStored() {
-  const std::string& revision = GetRecord().revision;
-  return revision == stored_revision_ && log_.CheckStoreAccess().IsOk();
+  const station::SpecRecord& record = GetRecord();
+  return record == stored_record_ && log_.CheckStoreAccess().IsOk();
 }
 
 coordinator::SpecUpdate SpecReplica::ConvertUpdate(Update update) const {
@@ -64,7 +115,8 @@ coordinator::SpecUpdate SpecReplica::ConvertUpdate(Update update) const {
                                             coordinator::MaintenanceRecord& maintenance) -> Status {
     CODEDLM_ASSIGN_OR_RETURN(const station::SpecRecord stored,
                              text.empty() ? local_record_ : station::ParseSpecRecord(text));
-    CODEDLM_ASSIGN_OR_RETURN(const station::SpecRecord record, update(MergeLocalRecord(stored)));
+    CODEDLM_ASSIGN_OR_RETURN(station::SpecRecord record, update(MergeLocalRecord(stored)));
+    RetireFileKey(record);
     if (record.rollout.owns_station_drain != stored.rollout.owns_station_drain) {
       maintenance.is_drained = record.rollout.owns_station_drain;
     }
@@ -79,11 +131,10 @@ bool SpecReplica::IsOperatorToken(std::string_view key) {
 }
 
 bool SpecReplica::IsAdministratorKey(std::string_view key) {
-  // The option api_key_file can name a file that the operator maintains outside the spec.
-  const std::string configured_digest = station::FormatKeyDigest(config_.api_key);
-  const std::string& digest = configured_digest == running_content_.api_key_digest
-                                  ? GetRecord().content.api_key_digest
-                                  : configured_digest;
+  const station::SpecRecord& record = GetRecord();
+  const bool uses_file_key =
+      !file_key_digest_.empty() && !record.retired_key_digests.contains(file_key_digest_);
+  const std::string& digest = uses_file_key ? file_key_digest_ : record.content.api_key_digest;
   // The time that a comparison of digests takes reveals nothing about a key.
   return station::FormatKeyDigest(key) == digest || IsOperatorToken(key);
 }
@@ -99,13 +150,12 @@ bool SpecReplica::IsSharedByMostVoters() const {
 }
 
 void SpecReplica::RunTick() {
-  if (!log_.CheckStoreAccess().IsOk()) return;
-  if (IsStored() && std::exchange(cached_revision_, record_.revision) != record_.revision) {
-    local_record_ = record_;
-    local_record_.rollout = {};
-    const Status status = station::SaveCachedSpec(config_.directory, local_record_);
-    if (!status.IsOk()) spdlog::warn("cannot save a copy of the spec: {}", status.GetMessage());
+  if (IsStored() && (pending_copy_.empty() || record_.revision != local_record_.revision ||
+                     record_.retired_key_digests != local_record_.retired_key_digests)) {
+    SetLocalRecord(record_);
   }
+  SaveLocalRecord();
+  if (!log_.CheckStoreAccess().IsOk()) return;
   // A process that is about to exit must not confirm its configuration.
   if (is_writing_ || model_changer_.HasDeferredError()) return;
   const auto on_done = guard_.WrapCallback([this](const Status&) { is_writing_ = false; });
@@ -121,7 +171,7 @@ void SpecReplica::RunTick() {
     log_.UpdateNodeRecord({true, config_.id}, report, on_done);
   } else if (!IsStored() && log_.GetClusterVersion() >= coordinator::kClusterVersion5 &&
              !local_record_.content.station_toml.empty() &&
-             (local_record_.generation > 1 || IsSharedByMostVoters())) {
+             (stored_record_ || local_record_.generation > 1 || IsSharedByMostVoters())) {
     is_writing_ = true;
     log_.UpdateSpec(ConvertUpdate([](const station::SpecRecord& record) { return record; }),
                     on_done);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "api/api_options.h"
@@ -30,6 +31,9 @@ class SpecReplica {
   // Returns the store's form of `update`. It also starts or ends the drain that the rollout owns.
   coordinator::SpecUpdate ConvertUpdate(Update update) const;
 
+  // Makes `record` the local one if it descends from that, as if this coordinator's files had it.
+  void AdoptRecord(const station::SpecRecord& record);
+
   bool IsOperatorToken(std::string_view key);
   // Whether `key` is the spec's API key, or an operator token.
   bool IsAdministratorKey(std::string_view key);
@@ -39,18 +43,25 @@ class SpecReplica {
 
   void RunTick();
   bool IsSharedByMostVoters() const;
+  void RetireFileKey(station::SpecRecord& record) const;
+  void SetLocalRecord(station::SpecRecord record);
+  void SaveLocalRecord();
   station::SpecRecord MergeLocalRecord(const station::SpecRecord& stored) const;
 
+  EventLoop& loop_;
   coordinator::RequestLog& log_;
   const station::CoordinatorConfig config_;
   const coordinator::ModelChanger& model_changer_;
   net::OpenSslPointer<X509> authority_;
   station::SpecContent running_content_;
   station::SpecRecord local_record_;
+  std::string file_key_digest_;  // Empty unless the option api_key_file names another key.
   std::string stored_text_;      // As last read from the mirror.
-  std::string stored_revision_;  // Empty unless `stored_text_` is a valid record.
+  std::optional<station::SpecRecord> stored_record_;  // If `stored_text_` is valid.
   station::SpecRecord record_;
-  std::string cached_revision_;
+  std::string saved_copy_;    // What this process has last written to the spec's cache.
+  std::string pending_copy_;  // What it must write there.
+  TimePoint save_retry_time_;
   bool is_writing_ = false;
   CallbackGuard guard_;
   PeriodicTimer timer_;

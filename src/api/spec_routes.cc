@@ -64,13 +64,24 @@ Result<station::SpecRecord> PlanSpecWrite(const RolloutController& rollout, cons
 }
 
 // A spec can name a program to run, so the administrator's API key is not enough.
+Status CheckOperatorToken(SpecReplica& spec, const RouteCall& call) {
+  if (spec.IsOperatorToken(GetBearerToken(call.request))) return {};
+  return MakeError(StatusCode::kPermissionDenied,
+                   "this route needs a signature from the station's directory; use `codedlm "
+                   "station update`");
+}
+
+Status AdoptSpecCopy(SpecReplica& spec, const RouteCall& call) {
+  CODEDLM_RETURN_IF_ERROR(CheckOperatorToken(spec, call));
+  const Result<station::SpecRecord> record = station::ParseSpecRecord(call.request.body);
+  if (!record.IsOk()) return {StatusCode::kInvalidArgument, record.GetStatus().GetMessage()};
+  spec.AdoptRecord(*record);
+  return {};
+}
+
 Status WriteSpec(SpecReplica& spec, RolloutController& rollout, coordinator::RequestLog& log,
                  const RouteCall& call) {
-  if (!spec.IsOperatorToken(GetBearerToken(call.request))) {
-    return MakeError(StatusCode::kPermissionDenied,
-                     "this route needs a signature from the station's directory; use `codedlm "
-                     "station update`");
-  }
+  CODEDLM_RETURN_IF_ERROR(CheckOperatorToken(spec, call));
   CODEDLM_ASSIGN_OR_RETURN(const SpecWrite write, ParseSpecWrite(call.request.body));
   RunCommand(log, call, "spec",
              coordinator::MakeSpecUpdate(
@@ -97,9 +108,15 @@ std::vector<Route> MakeSpecRoutes(SpecReplica& spec, RolloutController& rollout,
     const Status status = WriteSpec(spec, rollout, log, call);
     if (!status.IsOk()) call.responder->SendResponse(MakeErrorResponse(status));
   };
+  const auto adopt_copy = [&spec, send_revision](const RouteCall& call) {
+    const Status status = AdoptSpecCopy(spec, call);
+    status.IsOk() ? send_revision(call) : call.responder->SendResponse(MakeErrorResponse(status));
+  };
   return {{"GET", station::kSpecRevisionPath, Access::kPublic, send_revision},
           {"GET", "/v1/spec", Access::kAdministrator, send_spec},
-          {"POST", "/v1/spec", Access::kAdministrator, write_spec, station::kMaxSpecRecordBytes}};
+          {"POST", "/v1/spec", Access::kAdministrator, write_spec, station::kMaxSpecRecordBytes},
+          {"POST", "/v1/spec/copy", Access::kAdministrator, adopt_copy,
+           station::kMaxSpecRecordBytes, /*works_without_store=*/true}};
 }
 
 }  // namespace codedlm::api

@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "admin/spec_client.h"
 #include "cli/client_command.h"
 
 namespace codedlm::cli {
@@ -7,6 +8,7 @@ namespace {
 
 // The other two voters copy the store one after the other.
 constexpr auto kStoreRecoveryTimeout = std::chrono::minutes(5);
+constexpr int kMaxAcceptanceAttemptCount = 3;
 
 Status WaitForStore(client::StationClient& client) {
   const auto deadline = std::chrono::steady_clock::now() + kStoreRecoveryTimeout;
@@ -18,16 +20,39 @@ Status WaitForStore(client::StationClient& client) {
       return {};
     }
     if (std::chrono::steady_clock::now() > deadline) {
-      return MakeError(StatusCode::kUnavailable,
-                       "the store has not started after {} minutes; see 'codedlm status'",
-                       kStoreRecoveryTimeout.count());
+      return MakeError(StatusCode::kUnavailable, "the store has not started after {} minutes: {}",
+                       kStoreRecoveryTimeout.count(),
+                       status.IsOk() ? "see 'codedlm status'" : status.GetStatus().GetMessage());
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(250));
   }
 }
 
-Status AcceptStoreLoss(client::StationClient& client) {
-  CODEDLM_ASSIGN_OR_RETURN(const Json reply, client.FetchJson({"POST", "/v1/store/accept-loss"}));
+// The call names the loss, so it cannot accept another one if it arrives late.
+Result<Json> SendAcceptance(client::StationClient& client, const std::filesystem::path& directory) {
+  net::HttpRequest request{"POST", "/v1/store/accept-loss"};
+  const Result<Json> loss = client.FetchJson({.path = request.path + "/revision"});
+  // A coordinator of version 0.5.0 has neither that route nor the one for a copy of the spec.
+  if (loss.GetStatus().GetCode() == StatusCode::kNotFound) return client.FetchJson(request);
+  CODEDLM_RETURN_IF_ERROR(loss.GetStatus());
+  if (!directory.empty()) {
+    CODEDLM_RETURN_IF_ERROR(admin::DeliverLostKeyChange(station::StationDirectory(directory)));
+  }
+  request.headers["x-expected-revision"] = FormatJson(GetMember(*loss, "revision"));
+  return client.FetchJsonOnce(request);
+}
+
+Status AcceptStoreLoss(client::StationClient& client, const std::filesystem::path& directory) {
+  // The store may continue with another key than the directory has.
+  if (!directory.empty()) client.SignCalls(station::StationDirectory(directory));
+  Result<Json> result = SendAcceptance(client, directory);
+  // The loss changes when a further device answers.
+  for (int count = 1;
+       count < kMaxAcceptanceAttemptCount && result.GetStatus().GetCode() == StatusCode::kConflict;
+       ++count) {
+    result = SendAcceptance(client, directory);
+  }
+  CODEDLM_ASSIGN_OR_RETURN(const Json reply, std::move(result));
   fmt::print("Accepted: {}.\n", reply.at("accepted_loss").get<std::string>());
   std::fflush(stdout);
   CODEDLM_RETURN_IF_ERROR(WaitForStore(client));
@@ -40,7 +65,9 @@ Status AcceptStoreLoss(client::StationClient& client) {
 }
 
 CommandRegistration::Action DefineStoreAcceptLoss(CLI::App& command) {
-  return DefineClientAction(command, AcceptStoreLoss);
+  return DefineClientAction(command, [&command](client::StationClient& client) {
+    return AcceptStoreLoss(client, command.get_option("--directory")->as<std::string>());
+  });
 }
 
 const CommandRegistration kStoreAcceptLossCommand(

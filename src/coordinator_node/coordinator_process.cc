@@ -100,6 +100,8 @@ api::ApiOptions MakeApiOptions(const station::CoordinatorConfig& config,
   options.check_config = [&](const std::string& text) {
     return CheckProposedConfig(text, models.GetCurrentModel().get());
   };
+  options.check_store_witnesses = std::bind_front(&store::EtcdStore::CheckWitnesses, &store);
+  options.identify_store_loss = [&] { return store.IdentifyLoss(); };
   options.accept_store_loss = [&] { return store.AcceptLoss(); };
   options.is_coordinator_replaced = [&](uint32_t id, uint32_t generation) {
     return store.IsReplaced({.index = id, .generation = generation});

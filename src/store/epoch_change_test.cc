@@ -211,7 +211,7 @@ TEST_F(EpochChangeTest, SoleSurvivorWithoutDevicesWaitsAndKeepsWhatTheOldDisksCo
 }
 
 // Neither the two replaced disks nor any device has learned of the new epoch.
-TEST_F(EpochChangeTest, LimitReplacedDisksConfirmAWriteAfterAcceptLossWithoutDevices) {
+TEST_F(EpochChangeTest, WriteOfReplacedDisksAfterAcceptLossWithoutDevicesIsNotDiscarded) {
   ASSERT_NO_FATAL_FAILURE(StartCluster(3));
   ASSERT_NO_FATAL_FAILURE(WaitForAllMarkers());
   const uint32_t device_count = std::exchange(online_device_count_, 0);
@@ -224,6 +224,7 @@ TEST_F(EpochChangeTest, LimitReplacedDisksConfirmAWriteAfterAcceptLossWithoutDev
   ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
   ASSERT_TRUE(RetryUntilSuccess(
       [&] { return GetMarkerEpoch(MemberDirectory(GetDisk(0)).ReadStoredMarker().marker()) > 0; }));
+  EXPECT_FALSE(GetStore(0).CheckWitnesses(8).IsOk());
   StopAll();
   online_device_count_ = device_count;
   for (const uint32_t id : {1, 2}) {
@@ -232,8 +233,13 @@ TEST_F(EpochChangeTest, LimitReplacedDisksConfirmAWriteAfterAcceptLossWithoutDev
   }
   ASSERT_NO_FATAL_FAILURE(SaveKey(1, "confirmed"));
   StartCoordinator(0);
-  const Contents contents = ReadContents(GetStore(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.contains("confirmed")), "confirmed");
+  ASSERT_NO_FATAL_FAILURE(ExpectLossReport());
+  // The operator keeps the disks that served last.
+  StopAll();
+  WipeDisk(0);
+  StartAll();
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(1).AcceptLoss().IsOk(); }));
+  ExpectContents(ElementsAre(Key("confirmed")));
 }
 
 TEST_F(EpochChangeTest, IntactDiskReplacesTwoDamagedLogs) {

@@ -202,6 +202,22 @@ class SupervisedEtcdStore final : public EtcdStore {
     return supervisor_ ? supervisor_->IdentifyLoss() : MakeNonVoterError();
   }
 
+  Status CheckWitnesses(uint32_t data_shard_count) const override {
+    if (!unconfirmed_marker_) return {};
+    const uint32_t count = witnesses_.CountAnsweredDevices();
+    const uint32_t required_count = data_shard_count + options_.max_faulty_count;
+    const Marker record =
+        witnesses_.FindHighestRecord(GetMarkerEpoch(*unconfirmed_marker_), epoch_);
+    if (data_shard_count < options_.data_shard_count && count >= required_count &&
+        record <= *unconfirmed_marker_) {
+      return {};
+    }
+    return MakeError(StatusCode::kUnavailable,
+                     "the station serves only its administrator until the devices have confirmed "
+                     "that its store is current; {} of the required {} have answered",
+                     count, required_count);
+  }
+
   void SaveGenerations(const std::vector<uint32_t>& generations) override {
     exchange_.SetGenerations(generations);
   }
@@ -315,6 +331,17 @@ class SupervisedEtcdStore final : public EtcdStore {
     if (!std::exchange(is_damaged_, is_damaged) && is_damaged)
       EndWatch({StatusCode::kConflict, "this coordinator's member is damaged"});
     if (!IsVoter(options_)) DetectPossibleFork(voters);
+    if (CountVotersInContact(voters) > 0) UpdateUnconfirmedMarker(FindUnconfirmedMarker(voters));
+  }
+
+  void UpdateUnconfirmedMarker(std::optional<Marker> marker) {
+    if (!std::exchange(unconfirmed_marker_, marker) || marker) return;
+    // The devices may not know the epoch yet, and so still confirm the writes of replaced disks.
+    loop_.PostTask(guard_.WrapCallback([this] {
+      ReadPosition([this](const Result<StorePosition>& position) {
+        if (position.IsOk()) protector_.ProtectRevision(position->revision, [](const Status&) {});
+      });
+    }));
   }
 
   // A non-voter has no log to compare. A fork needs a voter that returns while another is missing.
@@ -380,6 +407,7 @@ class SupervisedEtcdStore final : public EtcdStore {
   uint64_t read_term_ = 0;
   uint32_t epoch_ = 0;
   bool is_damaged_ = false;
+  std::optional<Marker> unconfirmed_marker_;     // As last seen with a voter in contact.
   Callback<std::vector<KeyChange>> on_changes_;  // Empty once the watch has ended.
   Status watch_error_;                           // Not yet delivered.
   Revision next_watch_revision_ = 0;

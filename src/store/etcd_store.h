@@ -45,6 +45,11 @@ class EtcdStore : public KeyValueStore {
   // Returns a number of 48 bits that differs for another loss. Fails if AcceptLoss would.
   virtual Result<int64_t> IdentifyLoss() = 0;
 
+  // Returns kUnavailable after a start or an accepted loss that too few devices have confirmed,
+  // because the content may then lack acknowledged writes. `data_shard_count` is the k with which
+  // the station computes. Below the configured one, that many devices and f more are enough.
+  virtual Status CheckWitnesses(uint32_t data_shard_count) const = 0;
+
   // Takes each coordinator's generation, by id, from the store's current content. A voter saves
   // them, because a replaced board can keep its successor from joining, and so the store from
   // running.

@@ -160,26 +160,33 @@ void MemberTrust::AdoptPeerReports(const VoterStates& voters) {
   // No epoch starts during a fork, unless its loss has been accepted.
   if (trust_.has_fork() && GetMarkerEpoch(trust_.fork().lost_marker()) < FindValidEpoch(voters))
     trust_.clear_fork();
-  if (trust_.has_fork() || GetMarkerEpoch(trust_.check_marker()) < trust_.loss_epoch())
-    trust_.set_is_check_pending(false);
+  const uint32_t check_epoch = GetOwnCheckOrder().first;
+  if (trust_.has_fork() || check_epoch < trust_.loss_epoch()) trust_.set_is_check_pending(false);
   PublishTrust();
 }
 
+CheckOrder MemberTrust::GetOwnCheckOrder() const {
+  return MakeCheckOrder(trust_.check_number(), trust_.check_marker(), trust_.check_loss_epoch());
+}
+
 void MemberTrust::AdoptCheck(const proto::MemberState& peer) {
-  if (peer.check_number() > trust_.check_number()) {
+  if (GetCheckOrder(peer) > GetOwnCheckOrder()) {
     const bool is_pending = peer.has_unchecked_marker();
-    StartCheck(peer.check_number(), is_pending ? peer.unchecked_marker() : peer.checked_marker());
+    StartCheck(peer.check_number(), is_pending ? peer.unchecked_marker() : peer.checked_marker(),
+               peer.check_loss_epoch());
   }
-  if (peer.has_checked_marker() && peer.check_number() == trust_.check_number())
+  if (peer.has_checked_marker() && GetCheckOrder(peer) == GetOwnCheckOrder())
     trust_.set_is_check_pending(false);
 }
 
-void MemberTrust::StartCheck(uint64_t check_number, Marker marker) {
+void MemberTrust::StartCheck(uint64_t check_number, Marker marker, uint32_t loss_epoch) {
+  trust_.set_check_loss_epoch(loss_epoch);
   trust_.set_check_number(check_number);
   trust_.set_check_marker(marker);
   trust_.set_is_check_pending(true);
   trust_.clear_unchecked_record();
-  if (state_.is_trusted()) witnesses_.RestartRead();
+  // A replaced disk may have read the devices before it confirmed a write with them.
+  if (state_.is_trusted() || loss_epoch != 0) witnesses_.RestartRead();
 }
 
 std::optional<Marker> MemberTrust::FindUncheckedRecord(const VoterStates& voters) const {
@@ -226,7 +233,7 @@ void MemberTrust::UpdateRequiredMarker(const VoterStates& voters) {
     if (!required_marker_ && !trust_.is_check_pending() &&
         GetMarkerEpoch(*marker) >= trust_.loss_epoch()) {
       if (!MayStartCheck(voters)) return;
-      StartCheck(trust_.check_number() + 1, FindHighestMarker(voters));
+      StartCheck(trust_.check_number() + 1, FindHighestMarker(voters), /*loss_epoch=*/0);
     }
   }
   // The highest marker may be from unprotected writes that the other two voters have lost. They can
@@ -261,10 +268,12 @@ void MemberTrust::PublishTrust() {
   // The end of a check lets the coordinators write higher records. After a restart, those would
   // look like a loss to a voter whose file still has the check.
   if (trust_.is_check_pending()) {
+    state_.set_check_loss_epoch(trust_.check_loss_epoch());
     state_.set_check_number(trust_.check_number());
     state_.set_unchecked_marker(trust_.check_marker());
     state_.clear_checked_marker();
   } else if (trust_.check_number() != 0 && IsTrustSaved()) {
+    state_.set_check_loss_epoch(trust_.check_loss_epoch());
     state_.set_check_number(trust_.check_number());
     state_.set_checked_marker(trust_.check_marker());
     state_.clear_unchecked_marker();
@@ -356,6 +365,12 @@ Result<std::string> MemberTrust::AcceptLoss() {
   }
   trust_.set_loss_epoch(std::max(GetMarkerEpoch(loss.lost_marker()), FindEpoch(voters)) + 1);
   state_.set_accepted_epoch(trust_.loss_epoch());
+  // No device learns of this epoch, so two replaced disks can still confirm writes with them. Those
+  // are a further loss, which the devices report when they answer.
+  if (!witnesses_.HasReadQuorum()) {
+    StartCheck(trust_.check_number() + 1, std::max(loss.lost_marker(), FindHighestMarker(voters)),
+               trust_.loss_epoch());
+  }
   PublishTrust();
   exchange_.PublishState();
   return description;

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "store/member_context.h"
+#include "store/start_policy.h"
 #include "store/witness_client.h"
 
 namespace codedlm::store {
@@ -49,9 +50,10 @@ class MemberTrust : private MemberContext {
   void AdoptPeerReports(const VoterStates& voters);
   void CheckLateWitnesses(const VoterStates& voters);
   void UpdateRequiredMarker(const VoterStates& voters);
+  CheckOrder GetOwnCheckOrder() const;
   void AdoptCheck(const proto::MemberState& peer);
   bool MayStartCheck(const VoterStates& voters) const;
-  void StartCheck(uint64_t check_number, Marker marker);
+  void StartCheck(uint64_t check_number, Marker marker, uint32_t loss_epoch);
   // Returns the highest record that the devices have shown, if it is above the unchecked marker.
   std::optional<Marker> FindUncheckedRecord(const VoterStates& voters) const;
   // Copies `trust_` to the own state, and to the disk.

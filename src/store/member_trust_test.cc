@@ -203,12 +203,31 @@ TEST_F(MemberTrustTest, UncheckedStartAndItsForkOutlastRestarts) {
 }
 
 // While the devices are silent, the restored disks cannot be told from current ones.
-TEST_F(MemberTrustTest, LimitRestoredBackupServesUntilADeviceAnswers) {
+TEST_F(MemberTrustTest, RestoredBackupIsNeverConfirmedByTheDevices) {
   RestoreBackup();
-  online_device_count_ = 0;
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
   StartAll();
-  const Contents contents = ReadContents(GetStore(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.contains("new")), "new");
+  for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
+  const PeriodicTimer timer(loop_, std::chrono::milliseconds(1), [&] {
+    for (uint32_t id = 0; id < 3; ++id) EXPECT_FALSE(GetStore(id).CheckWitnesses(1).IsOk());
+  });
+  online_device_count_ = device_count;
+  ExpectLossReport();
+}
+
+TEST_F(MemberTrustTest, StartWithoutDevicesIsConfirmedByThoseThatTheStationComputesWith) {
+  StartCluster(3);
+  WaitForAllMarkers();
+  StopAll();
+  const uint32_t device_count = std::exchange(online_device_count_, 0);
+  StartAll();
+  ASSERT_TRUE(WaitForAccess(0));
+  EXPECT_THAT(GetStore(0).CheckWitnesses(1).GetMessage(), HasSubstr("0 of"));
+  online_device_count_ = 3;  // With k = 1 and f = 2.
+  EXPECT_TRUE(RetryUntilSuccess([&] { return GetStore(0).CheckWitnesses(1).IsOk(); }));
+  EXPECT_FALSE(GetStore(0).CheckWitnesses(8).IsOk());
+  online_device_count_ = device_count;
+  EXPECT_TRUE(RetryUntilSuccess([&] { return GetStore(0).CheckWitnesses(8).IsOk(); }));
 }
 
 // Tokens are delivered like these writes, for which nobody calls ProtectRevision.

@@ -25,7 +25,7 @@ struct RecoveryRank {
 // Returns the highest value of `get_value` among the voters in contact.
 template <typename Getter>
 auto FindMaximum(const VoterStates& voters, Getter get_value) {
-  std::invoke_result_t<Getter, const proto::MemberState&> maximum = 0;
+  std::invoke_result_t<Getter, const proto::MemberState&> maximum{};
   for (const proto::MemberState* state : voters) {
     if (state != nullptr) maximum = std::max(maximum, std::invoke(get_value, *state));
   }
@@ -426,6 +426,30 @@ bool MayRaiseMarker(const VoterStates& voters, uint32_t own_id) {
   const std::optional<proto::StoreLoss> loss = FindPossibleLoss(voters);
   return loss && loss->kept_marker() < loss->lost_marker() && HasIntactData(own) &&
          !own.has_legacy_marker() && std::ranges::none_of(voters, &proto::MemberState::is_forked);
+}
+
+CheckOrder MakeCheckOrder(uint64_t check_number, Marker check_marker, uint32_t check_loss_epoch) {
+  return {std::max(GetMarkerEpoch(check_marker), check_loss_epoch), check_number};
+}
+
+CheckOrder GetCheckOrder(const proto::MemberState& state) {
+  return MakeCheckOrder(state.check_number(),
+                        std::max(state.unchecked_marker(), state.checked_marker()),
+                        state.check_loss_epoch());
+}
+
+std::optional<Marker> FindUnconfirmedMarker(const VoterStates& voters) {
+  const CheckOrder order = FindMaximum(voters, GetCheckOrder);
+  std::optional<Marker> marker;
+  bool is_checked = false;
+  for (const proto::MemberState* state : voters) {
+    if (state == nullptr) continue;
+    if (state->has_fork()) return state->fork().kept_marker();
+    if (GetCheckOrder(*state) != order) continue;
+    is_checked |= state->has_checked_marker();
+    if (state->has_unchecked_marker()) marker = state->unchecked_marker();
+  }
+  return is_checked ? std::nullopt : marker;
 }
 
 bool MayWriteWitnesses(const VoterStates& voters) {

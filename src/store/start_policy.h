@@ -124,6 +124,13 @@ std::optional<proto::StoreLoss> FindPossibleLoss(const VoterStates& voters);
 // highest known revision. Otherwise a marker advances only through a quorum.
 bool MayRaiseMarker(const VoterStates& voters, uint32_t own_id);
 
+// The epoch and the number of a check. The disks of two epochs can have used the same number.
+using CheckOrder = std::pair<uint32_t, uint64_t>;
+CheckOrder MakeCheckOrder(uint64_t check_number, Marker check_marker, uint32_t check_loss_epoch);
+CheckOrder GetCheckOrder(const proto::MemberState& state);
+// Returns the marker at which the store has started without its devices, until they confirm it.
+std::optional<Marker> FindUnconfirmedMarker(const VoterStates& voters);
+
 // Whether a coordinator may replace its record on the devices, which may be the proof of a loss.
 bool MayWriteWitnesses(const VoterStates& voters);
 

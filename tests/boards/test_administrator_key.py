@@ -2,11 +2,12 @@
 
 import shutil
 import subprocess
+from contextlib import suppress
 
 import pytest
 from board_network import APPROVAL, BACKUP, STATION, UPDATE, requires_root
 
-from load_tool.api_client import HttpStatusError
+from load_tool.api_client import CONNECTION_ERRORS, HttpStatusError
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path
@@ -58,6 +59,90 @@ def test_coordinator_that_missed_a_key_change_or_has_an_old_card_refuses_the_rep
         board.switch_on()
     network.wait_for_states(client=network.connect_client(2))
     network.check_key_is_refused(previous_key, 2)
+
+
+def test_rollback_restores_the_option_api_key_file_but_not_its_key(network):
+    [coordinator] = network.set_up_minimal_station(1)
+    file_key = "sk-" + "1" * 32
+    key_file = network.directory / "file-key"
+    key_file.write_text(file_key)
+    option = f"api_key_file = '{key_file}'"
+    network.add_option("coordinator", option)
+    network.run_on_station(*UPDATE, "--all-at-once")
+    assert network.connect_client(key=file_key).fetch_json("/v1/keys")["data"] == []
+
+    network.edit_spec(option, "etcd_executable = 'absent'")  # The board then reverts by itself.
+    with pytest.raises(LoadToolError, match=r"(?s)was rolled back.*The new key is in"):
+        network.run_on_station(*KEY_CHANGE, "--all-at-once")
+    assert "api_key_file" in coordinator.read_config("coordinator")
+    network.wait_for_states()
+    network.check_key_is_refused(file_key, 0)
+    network.run_on_station("key", "list")
+
+
+def test_copy_of_the_spec_is_saved_once_the_disk_allows_it(network):
+    [board] = network.set_up_minimal_station(1)
+    [copy] = wait_until(lambda: list(board.directory.glob("*/spec-cache/spec-*.json")), "a copy")
+    obstacle = copy.with_name(f"{copy.name}.tmp")
+    obstacle.mkdir()
+    network.run_on_station(*KEY_CHANGE)
+    board.wait_for_log("cannot save a copy of the spec")
+    obstacle.rmdir()
+    digest = network.fetch_spec()["content"]["api_key_digest"]
+    wait_until(lambda: digest in copy.read_text(), "the copy has the new key")
+
+
+def sign_operator_token(network):
+    revision = network.connect_client().fetch_json("/spec-revision")["revision"]
+    key_file = network.directory / STATION / "authority/coordinator-ca-key.pem"
+    signature = subprocess.check_output(
+        ["openssl", "dgst", "-sha256", "-sign", key_file],
+        input=f"codedlm operator token\n{revision}".encode(),
+    )
+    return f"cdlm-operator-{signature.hex()}"
+
+
+def test_only_the_directory_accepts_a_loss_and_a_lost_key_change_is_restored(network):
+    [board] = network.set_up_minimal_station(1)
+    previous_key = network.read_api_key()
+    path = "/v1/store/accept-loss"
+
+    def lose_writes(write):
+        """Returns the revision of the loss."""
+        board.switch_off()
+        card = shutil.copytree(board.directory, network.directory / "card")
+        board.switch_on()
+        network.wait_for_states()
+        witness_file = network.boards[-1].directory / "data/device/witness"
+        write()
+        record = witness_file.read_bytes()
+        network.check_answer()
+        wait_until(lambda: witness_file.read_bytes() != record, "the device has a later record")
+        board.switch_off()
+        shutil.rmtree(board.directory)
+        card.rename(board.directory)
+        board.switch_on()
+
+        def fetch_loss():
+            with suppress(*CONNECTION_ERRORS):
+                client = network.connect_client(key=sign_operator_token(network))
+                return client.fetch_json(f"{path}/revision")
+
+        return wait_until(fetch_loss, "the coordinator reports a loss")["revision"]
+
+    first_revision = lose_writes(lambda: network.run_on_station(*KEY_CHANGE))
+    with pytest.raises(HttpStatusError, match=r"HTTP 401.*with --directory"):
+        network.connect_client(key=previous_key).fetch_json(path, "POST")
+    assert "The store runs again" in network.run_on_station("store", "accept-loss")
+    network.check_key_is_refused(previous_key, 0)
+    network.run_on_station("key", "create", "ana")
+
+    lose_writes(lambda: network.run_on_station("key", "revoke", "ana"))
+    client = network.connect_client(key=sign_operator_token(network))
+    headers = {"X-Expected-Revision": str(first_revision)}
+    with client.send_request("POST", path, headers=headers) as late_response:
+        assert late_response.status == 409
+    assert "accept-loss" in client.fetch_text("/v1/status")
 
 
 def test_old_directory_gets_a_conflict_until_it_exports_the_spec(network):

@@ -26,6 +26,9 @@ def test_command_ends_once_no_coordinator_is_recovering(final_state):
             self.send_json({"accepted_loss": "1 revision"})
 
         def do_GET(self):
+            if self.path.endswith("/revision"):
+                self.send_json({"revision": 1})
+                return
             states = ("ready", "unavailable", (pending_states or [final_state]).pop(0))
             self.send_json({"coordinators": [{"state": state} for state in states]})
 

@@ -84,6 +84,24 @@ TEST_F(CommandTest, RetriedKeyAdditionKeepsALaterRevocation) {
   EXPECT_TRUE(GetLog(0).ListApiKeys().at(0).is_revoked);
 }
 
+TEST_F(CommandTest, KeyChangeFencesACommandOfTheReplacedKeyInAStalledStore) {
+  Command command = MakeCommand("stalled");
+  command.check_key = [this] {
+    return GetLog(2).GetSpecText().empty() ? Status() : Status(StatusCode::kPermissionDenied, "");
+  };
+  GetStore(2).holds_commits = true;
+  const PendingStatus addition = StartCommand(2, command, MakeKeyAddition(1));
+  RunFor(0.5);
+  const Mutation key_change = MakeSpecUpdate([](std::string& text, MaintenanceRecord&) {
+    text = "another key";
+    return Status();
+  });
+  ASSERT_EQ(RunCommand(0, MakeCommand("change", "spec"), key_change), StatusCode::kOk);
+  ReleaseStalledCommand();
+  EXPECT_EQ(AwaitCode(addition), StatusCode::kPermissionDenied);
+  EXPECT_TRUE(GetLog(0).ListApiKeys().empty());
+}
+
 TEST_F(CommandTest, AllAttemptsOfACommandApplyItOnce) {
   const Command command = MakeCommand("stalled");
   const PendingStatus first_attempt = StartStalledCommand(MakeDrainUpdate(true));

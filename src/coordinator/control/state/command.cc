@@ -35,6 +35,7 @@ Mutation MakeCommandMutation(Command command, Mutation mutation) {
     const store::Revision revision = state.GetKeyRevision(key);
     const CommandRecord* last_command = state.FindLastCommand(key);
     if (last_command != nullptr && last_command->id == command.id) return last_command->result;
+    CODEDLM_RETURN_IF_ERROR(command.check_key());
     if (revision > command.expected_revision.value_or(revision))
       return MakeRevisionConflict(*command.expected_revision, revision);
     if (!command.expected_revision && !command.is_client_connected()) {
@@ -45,6 +46,7 @@ Mutation MakeCommandMutation(Command command, Mutation mutation) {
     store::Transaction addition;
     const Status result = plan(state, addition).value_or(Status());
     addition.conditions.push_back({key, revision});
+    addition.conditions.push_back({kStationSpecKey, state.GetKeyRevision(kStationSpecKey)});
     addition.puts.push_back(EncodeCommand(command.resource, {command.id, result}));
     AppendTransaction(addition, transaction);
     return std::nullopt;

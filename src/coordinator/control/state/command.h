@@ -19,12 +19,15 @@ struct Command {
   std::optional<store::Revision> expected_revision;
   // Used without `expected_revision`: no transaction starts once it returns false.
   std::function<bool()> is_client_connected = [] { return true; };
+  // Returns an error if the mirror no longer shows the caller's key as the administrator's. The
+  // transaction requires that the station's spec, which has that key, is as the mirror had it.
+  std::function<Status()> check_key = [] { return Status(); };
 };
 
 // Returns `mutation` with a conditional write of the resource's CommandRecord in the same
 // transaction. That record is also written if `mutation` changes nothing or fails, so no earlier
 // command can be applied afterwards. `mutation` is applied at most once and need not be idempotent.
-// It may have at most kMaxMutationOperations - 1 conditions, and as many writes.
+// It may have at most kMaxMutationOperations - 2 conditions, and as many writes.
 Mutation MakeCommandMutation(Command command, Mutation mutation);
 
 }  // namespace codedlm::coordinator
