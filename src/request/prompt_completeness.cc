@@ -144,12 +144,30 @@ bool MovePart(const text::ChatFormat& format, const PromptPart& part,
   return true;
 }
 
+// Joins consecutive texts of the user, which a front end sends after a refused question. Returns
+// whether there were any.
+bool JoinUserMessages(std::vector<text::ChatMessage>& messages) {
+  for (size_t index = 1; index < messages.size(); ++index) {
+    text::ChatMessage& previous = messages[index - 1];
+    text::ChatMessage& message = messages[index];
+    if (message.role != "user" || previous.role != "user" || message.name != previous.name ||
+        !previous.reasoning.empty()) {
+      continue;
+    }
+    message.content = std::move(previous.content.append("\n\n").append(message.content));
+    previous.role.clear();
+  }
+  return std::erase_if(messages, [](const auto& message) { return message.role.empty(); }) > 0;
+}
+
 }  // namespace
 
 Status MoveOmittedParts(const text::ChatFormat& format, const text::ChatOptions& options,
                         std::vector<text::ChatMessage>& messages) {
   for (int round = 0;; ++round) {
-    const Result<std::vector<PromptPart>> parts = FindOmittedParts(format, options, messages);
+    Result<std::vector<PromptPart>> parts = FindOmittedParts(format, options, messages);
+    if (!parts.IsOk() && JoinUserMessages(messages))
+      parts = FindOmittedParts(format, options, messages);
     if (!parts.IsOk()) return text::MakeTemplateError(parts.GetStatus());
     if (parts->empty()) return {};
     std::vector<size_t> user_indexes;

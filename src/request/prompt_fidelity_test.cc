@@ -350,6 +350,16 @@ TEST_F(PromptFidelityTest, ReasoningUnderTwoNamesMustBeEqual) {
               HasSubstr("'messages[0].thinking' differs"));
 }
 
+TEST_F(PromptFidelityTest, QuestionsAreJoinedOnlyForATemplateThatDemandsAlternation) {
+  const std::string_view questions =
+      R"({"role": "user", "content": "A"}, {"role": "user", "content": "B"}, {"role": "user", "content": "C"})";
+  EXPECT_EQ(RenderPrompt(questions), "A</s>B</s>C</s>");
+  SetTemplate(
+      "{% for m in messages %}{{ raise_exception('alternate') if (m.role == 'user') != "
+      "(loop.index0 % 2 == 0) }}{{ m.content }}</s>{% endfor %}");
+  EXPECT_EQ(RenderPrompt(questions), "A\n\nB\n\nC</s>");
+}
+
 TEST_F(PromptFidelityTest, ValueCountIsLimited) {
   EXPECT_EQ(text::CountJsonValues(R"({"a,[": [1, [ ], {}, "\",{"], "b": null})"), 7);
   const auto format_zeros = [](size_t count) { return FormatJson(Json(count, Json(0))); };

@@ -118,7 +118,7 @@ CHATS = [
         ("user", SAMPLE_TEXTS[5]),
     ),
     make_chat(("user", "one"), ("assistant", ""), ("user", "one")),
-    make_chat(("user", "one"), ("user", "two")),
+    make_chat(("user", "one"), ("assistant", "two"), ("assistant", "three")),
 ]
 
 
@@ -142,6 +142,17 @@ def test_chat_prompt_matches_transformers(family, tmp_path):
             assert str(error) in output["error"]["message"]
         else:
             assert output["token_ids"] == expected["input_ids"], chat
+
+
+@pytest.mark.parametrize("family", TEMPLATES)
+def test_two_questions_are_joined_only_if_the_template_refuses_them(family, tmp_path):
+    tokenizer = save_tokenizer(tmp_path, family, TEMPLATES[family])
+    chat = make_chat(("user", "one"), ("user", "two"))
+    [output] = tokenize_requests(tmp_path, [{"messages": chat}])
+    if "roles must alternate" in TEMPLATES[family]:
+        chat = make_chat(("user", "one\n\ntwo"))
+    expected = tokenizer.apply_chat_template(chat, add_generation_prompt=True)
+    assert output["token_ids"] == expected["input_ids"]
 
 
 @pytest.mark.parametrize("family", TEMPLATES)

@@ -118,6 +118,17 @@ TEST_F(ClusterUpgraderTest, RaiseWaitsForASnapshotOfEverythingButTheRequests) {
   EXPECT_THAT(snapshots_[0], Not(HasSubstr(EncodeBase64(MakeSpecKey(id)))));
 }
 
+TEST_F(ClusterUpgraderTest, AnswersOfClusterVersion4BecomeUnread) {
+  UpgradeCoordinators({0, 1});
+  for (int index = 0; index < 150; ++index) {
+    const RequestSpec spec = MakeSpec(2);
+    ExpectFullAnswer(OpenStream(0, SubmitRequest(0, spec)), spec);
+  }
+  UpgradeCoordinators({2});
+  ASSERT_EQ(GetLog(0).GetClusterVersion(), kMaxClusterVersion);
+  EXPECT_EQ(std::ranges::count(GetLog(0).ListRequests(), true, &ListedRequest::is_unread), 150);
+}
+
 TEST_F(ClusterUpgraderTest, AnyCoordinatorCompletesAnInterruptedMigration) {
   CommitPuts({EncodeClusterVersion({.target_version = kMaxClusterVersion})});
   StopLegacyCoordinator(0);

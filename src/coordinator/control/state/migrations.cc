@@ -12,11 +12,25 @@ void PlanRecordWrite(const StationState& state, const ClusterVersionRecord& reco
   transaction.puts.push_back(EncodeClusterVersion(record));
 }
 
+// Before cluster version 5, the store did not record whether an answer has been read.
+void PlanUndeliveredMarks(const StationState& state, store::Transaction& transaction) {
+  if (state.GetClusterVersion() >= kClusterVersion5) return;
+  for (const auto* requests : {&state.GetActiveRequests(), &state.GetFinishedRequests()}) {
+    for (const auto& [order, entry] : *requests) {
+      if (transaction.GetWriteCount() == kMaxMigrationWrites) return;
+      if (entry->is_undelivered) continue;
+      transaction.conditions.push_back({MakeSpecKey(entry->record->id), entry->spec_revision});
+      transaction.puts.push_back(EncodeUndelivered(entry->record->id));
+    }
+  }
+}
+
 }  // namespace
 
 std::span<const Migration> ListMigrations() {
   // Append only, because ClusterVersionRecord::migration_count is an index into this list.
-  static const std::vector<Migration> kMigrations = {};
+  static const std::vector<Migration> kMigrations = {
+      {kClusterVersion6, "mark earlier answers as unread", &PlanUndeliveredMarks}};
   return kMigrations;
 }
 
