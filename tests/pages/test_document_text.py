@@ -7,7 +7,8 @@ from playwright.sync_api import expect
 
 from audit_support import PROMPT_MISMATCH, run_verify
 from cooperative_support import run_cooperative_command
-from document_files import WORD_NAMESPACE, make_docx, make_pdf, make_stamped_scan, make_zip
+from document_files import make_docx, make_pdf, make_stamped_scan
+from docx_markup import make_package, make_paragraph, make_run
 from health_support import SMALL_STATION
 from library_support import run_library_command
 from load_tool.station import get_binary_path, run_command, start_station
@@ -15,15 +16,6 @@ from load_tool.station import get_binary_path, run_command, start_station
 RAISED = "<w:position w:val='8'/>"  # LibreOffice writes an exponent from a web page like this.
 SUPERSCRIPT = "<w:vertAlign w:val='superscript'/>"
 SYMBOL_FONT = "<w:rFonts w:ascii='Symbol' w:hAnsi='Symbol'/>"
-
-
-def make_run(text, properties=""):
-    return f"<w:r><w:rPr>{properties}</w:rPr><w:t xml:space='preserve'>{text}</w:t></w:r>"
-
-
-def make_paragraph(*runs):
-    """Each element of `runs` is plain text, or XML."""
-    return f"<w:p>{''.join(run if run[0] == '<' else make_run(run) for run in runs)}</w:p>"
 
 
 def make_row(texts, row_properties="", first_cell_properties=""):
@@ -58,15 +50,18 @@ DOCX_LINES = {
     "Wait 7": make_paragraph(
         "Wait ", f"<w:del>{make_run(1)}</w:del>", make_run(2, "<w:vanish/>"), "7"
     ),
-    "Crop | N | K\nRice |  | 3\n| 1 | 2": "<w:tbl>"
+    "Crop | N | K\nRice | Rice | 3\n| 1 | 2": "<w:tbl>"
     + make_row(["Crop", "N", "K"])
     + make_row(["Rice", "3"], first_cell_properties="<w:gridSpan w:val='2'/>")
     + make_row(["Oats", "9", "9"], "<w:del/>")
     + make_row(["1", "2"], "<w:gridBefore w:val='1'/>")
     + "</w:tbl>",
 }
+NOTE_BODY = make_paragraph("21", "<w:r><w:footnoteReference w:id='2'/></w:r>", " days") + (
+    "<w:sectPr><w:titlePg/><w:headerReference w:type='first' r:id='header1'/>"
+    "<w:headerReference w:type='default' r:id='header2'/></w:sectPr>"
+)
 NOTE_PARTS = {
-    "document": make_paragraph("21", "<w:r><w:footnoteReference w:id='2'/></w:r>", " days"),
     "footnotes": f"<w:footnote w:id='2'>{make_paragraph('Before harvest')}</w:footnote>",
     "header1": make_paragraph("Bulletin"),
     "header2": make_paragraph("Bulletin"),
@@ -81,13 +76,8 @@ TEXTS_BY_FILE = {
     "plots.csv": ("plot;maíz\r\nNorte;2,5\r\n".encode("utf-16"), "plot;maíz\nNorte;2,5"),
     "doses.docx": (make_docx("".join(DOCX_LINES.values())), "\n".join(DOCX_LINES)),
     "notes.docx": (
-        make_zip(
-            {
-                f"word/{name}.xml": f"<w:part {WORD_NAMESPACE}>{xml}</w:part>"
-                for name, xml in NOTE_PARTS.items()
-            }
-        ),
-        "Bulletin\n21[footnote 2] days\n[footnote 2] Before harvest",
+        make_package(NOTE_BODY, **NOTE_PARTS),
+        "Bulletin\n21[footnote 1] days\n[footnote 1] Before harvest",
     ),
     "table.pdf": (
         make_pdf([make_pdf_table(PDF_TABLE), make_stamped_scan("Scanned by ScanApp")]),

@@ -2,8 +2,8 @@
 // these readers, so they must not use the DOM or the translator.
 
 // The font Symbol's characters, and their codes.
-const SYMBOLS = "αβχδεφγηιϕκλµνοπθρστυϖωξψζΑΒΧΔΕΦΓΗΙϑΚΛΜΝΟΠΘΡΣΤΥςΩΞΨΖ−°±×≤≥• !#%&()+,./0123456789:;<=>?[]≈≠÷→←";
-const SYMBOL_CODES = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ-\xb0\xb1\xb4\xa3\xb3\xb7 !#%&()+,./0123456789:;<=>?[]\xbb\xb9\xb8\xae\xac";
+const SYMBOLS = "αβχδεφγηιϕκλµνοπθρστυϖωξψζΑΒΧΔΕΦΓΗΙϑΚΛΜΝΟΠΘΡΣΤΥςΩΞΨΖ−°±×≤≥• !#%&()+,./0123456789:;<=>?[]≈≠÷→←↑↓↔⇒∞√⋅∈′″∼∝∑≡⁄*_|{}®®©©™™";
+const SYMBOL_CODES = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ-\xb0\xb1\xb4\xa3\xb3\xb7 !#%&()+,./0123456789:;<=>?[]\xbb\xb9\xb8\xae\xac\xad\xaf\xab\xde\xa5\xd6\xd7\xce\xa2\xb2\x7e\xb5\xe5\xba\xa4*_|{}\xd2\xe2\xd3\xe3\xd4\xe4";
 const WINGDINGS = "☐☐☐☒☑✗✓•••••→";
 const WINGDINGS_CODES = "\x6f\x71\xa8\xfd\xfe\xfb\xfc\x6c\x6e\x76\xa7\xd8\xe0";
 // Raised text that changes no value: the suffix of an ordinal, or a sign that is always raised.

@@ -1,124 +1,124 @@
-// Extracts the text of a DOCX file as Word shows it with all changes accepted. A table's row is one
-// line, with " | " between its cells. The chat page and `codedlm library add` both run it.
+// Extracts the text of a DOCX file as Word shows it with all changes accepted, and marks what it cannot read. The chat
+// page and `codedlm library add` both run it.
 
-import {DocumentError, convertSymbolCode, markUnreadable} from "./document_text.js";
-import {parseXml} from "./xml_parser.js";
-import {ZipArchive} from "./zip_reader.js";
+import {DocumentError, markUnreadable} from "./document_text.js";
+import {isBehindText} from "./docx_drawings.js";
+import {Numbering, formatNumber} from "./docx_numbering.js";
+import {findChild, getValue, hasDescendant, isEnabled, listChildren, readPackage} from "./docx_package.js";
+import {StoryReader} from "./docx_story.js";
+import {StyleSheet} from "./docx_styles.js";
 
-// Deleted text, properties, and the second copy of a text box.
-const SKIPPED_ELEMENTS = new Set(["del", "moveFrom", "pPr", "rPr", "Fallback"]);
-const CHARACTER_ELEMENTS = {tab: "\t", ptab: "\t", br: "\n", cr: "\n", noBreakHyphen: "-"};
-// In half points. A smaller shift only aligns text.
-const MIN_EXPONENT_POSITION = 4;
-const MAX_COLUMN_COUNT = 64;
+const DEFAULT_NUMBER_FORMATS = {footnote: "decimal", endnote: "lowerRoman", comment: "decimal"};
+const PAGES_BY_MARGIN_TYPE = {first: "the first page", even: "even pages", default: "any other pages"};
 
-function findChild(element, ...localNames) {
-  return localNames.reduce((parent, name) => [...(parent?.children ?? [])].find(({localName}) => localName === name), element);
+// Numbers the notes and comments that the shown text refers to. A number never restarts, so that it names one note.
+class NoteList {
+  #parts;
+  #notesByKind = new Map();
+  #counts = {footnote: 0, endnote: 0, comment: 0};
+  #labelsByNote = new Map();
+  #pendingNotes = [];
+  #customCount = 0;
+  sectionProperties;
+
+  constructor(parts) {
+    this.#parts = parts;
+    for (const kind of Object.keys(this.#counts)) {
+      this.#notesByKind.set(kind, new Map(listChildren(parts[`${kind}s`], kind).map((note) => [note.attributes.id, note])));
+    }
+  }
+
+  // Returns the text that stands for `reference`.
+  addReference({localName, attributes}) {
+    const kind = localName.replace("Reference", "");
+    const note = this.#notesByKind.get(kind).get(attributes.id);
+    if (!note) return markUnreadable(kind);
+    if (!this.#labelsByNote.has(note)) {
+      const hasCustomMark = ["1", "true", "on"].includes(attributes.customMarkFollows);
+      this.#labelsByNote.set(note, `[${kind} ${hasCustomMark ? `*${++this.#customCount}` : this.#advanceNumber(kind)}]`);
+      this.#pendingNotes.push(note);
+    }
+    return this.#labelsByNote.get(note);
+  }
+
+  // Returns the texts of the notes that were added since the last call.
+  readPendingNotes(context, background) {
+    const texts = [];
+    // A note may refer to a comment, which this loop then reaches too.
+    for (const note of this.#pendingNotes) {
+      const text = new StoryReader(context).readText(note.children, background).trim();
+      texts.push(this.#labelsByNote.get(note) + (text.includes(" | ") ? "\n" : " ") + text);
+    }
+    this.#pendingNotes = [];
+    return texts;
+  }
+
+  #advanceNumber(kind) {
+    const getSetting = (name) => getValue(this.sectionProperties, `${kind}Pr`, name) ?? getValue(this.#parts.settings, `${kind}Pr`, name);
+    this.#counts[kind] = Math.max(this.#counts[kind] + 1, parseInt(getSetting("numStart")) || 1);
+    return formatNumber(this.#counts[kind], getSetting("numFmt") ?? DEFAULT_NUMBER_FORMATS[kind]);
+  }
 }
 
-function getAttribute(element, name) {
-  return element?.attributes[name];
+// Returns the body's sections, each with its `elements` and `properties`. A deleted section break ends none.
+function listSections(body) {
+  const sections = [{elements: []}];
+  for (const element of body.children) {
+    sections.at(-1).elements.push(element);
+    const properties = !findChild(element, "pPr", "rPr", "del") && findChild(element, "pPr", "sectPr");
+    if (!properties) continue;
+    sections.at(-1).properties = properties;
+    sections.push({elements: []});
+  }
+  sections.at(-1).properties = findChild(body, "sectPr");
+  return sections;
 }
 
-function formatChildren(element) {
-  return [...element.children].map(formatElement).join("");
+// Returns for each section the text of the headers or footers (`kind`) that it shows. It inherits those that it lacks.
+function readMargins(kind, sections, parts, readMargin) {
+  const idsByType = new Map();
+  const textsById = new Map([[undefined, ""]]);
+  const getText = (id) => {
+    if (!textsById.has(id)) textsById.set(id, parts.marginsById.get(id) ? readMargin(parts.marginsById.get(id)).trim() : markUnreadable(kind));
+    return textsById.get(id);
+  };
+  const hasEvenPages = isEnabled(findChild(parts.settings, "evenAndOddHeaders"));
+  return sections.map(({properties}) => {
+    for (const {attributes} of listChildren(properties, `${kind}Reference`)) idsByType.set(attributes.type ?? "default", attributes.id);
+    const types = [isEnabled(findChild(properties, "titlePg")) && "first", hasEvenPages && "even", "default"].filter(Boolean);
+    const texts = types.map((type) => getText(idsByType.get(type)));
+    if (new Set(texts).size === 1) return texts[0];
+    // The file does not say whether the section has such pages.
+    return texts.flatMap((text, index) => (text ? `[${kind} of ${PAGES_BY_MARGIN_TYPE[types[index]]}]\n${text}` : [])).join("\n\n");
+  });
 }
 
-function hasProperty(run, name) {
-  const property = findChild(run, "rPr", name);
-  return Boolean(property) && !["0", "false"].includes(getAttribute(property, "val"));
+// Returns the color behind the text, or "unknown" if a picture or a shape may lie there.
+function findPageColor({document, marginsById}) {
+  const hasBackdrop = [document, ...marginsById.values()].some((root) => hasDescendant(root, isBehindText));
+  const background = findChild(document, "background");
+  return hasBackdrop || background?.children.length > 0 ? "unknown" : (background?.attributes.color?.toUpperCase() ?? "FFFFFF");
 }
 
-function formatSymbol(fontName, code) {
-  return convertSymbolCode(fontName, code) ?? markUnreadable("characters");
-}
-
-// A character of the font Symbol is stored as its code, or as U+F000 plus its code.
-function formatText({text, parentElement}) {
-  if (getAttribute(findChild(parentElement, "rPr", "rFonts"), "ascii") !== "Symbol") return text;
-  return text.replace(/[ -~\uf000-\uf0ff]/g, (character) => formatSymbol("Symbol", character.charCodeAt(0)));
-}
-
-// Until the paragraph is complete, characters that XML lacks enclose raised and struck text.
-function formatRun(run) {
-  let text = hasProperty(run, "vanish") ? "" : formatChildren(run);
-  if (!text) return "";
-  const getValue = (name) => getAttribute(findChild(run, "rPr", name), "val");
-  if (getValue("vertAlign") === "superscript" || parseInt(getValue("position")) >= MIN_EXPONENT_POSITION) text = `\x01${text}\x02`;
-  return hasProperty(run, "strike") || hasProperty(run, "dstrike") ? `\x03${text}\x04` : text;
-}
-
-// Word splits text into runs anywhere, so adjacent runs with one format are joined first.
-function formatParagraph(paragraph) {
-  const text = formatChildren(paragraph)
-    .replaceAll("\x04\x03", "")
-    .replaceAll("\x02\x01", "")
-    .replaceAll("\x03", "[struck out: ")
-    .replaceAll("\x04", "]")
-    .replace(/\x01(?=[-−+]?\d)/g, "^")
-    .replace(/\x02(?=\d)/g, " ")
-    .replace(/[\x01\x02]/g, "");
-  return `${findChild(paragraph, "pPr", "numPr") ? "- " : ""}${text}\n`;
-}
-
-function formatSeparators(countElement, minCount) {
-  return " | ".repeat(Math.min(Math.max(parseInt(getAttribute(countElement, "val")) || 0, minCount), MAX_COLUMN_COUNT));
-}
-
-function formatRow(row) {
-  if (findChild(row, "trPr", "del")) return "";
-  return `${(formatSeparators(findChild(row, "trPr", "gridBefore"), 0) + formatChildren(row)).slice(0, -" | ".length)}\n`;
-}
-
-// A merged cell keeps the later ones in their columns.
-function formatCell(cell) {
-  return formatChildren(cell).trim().replace(/\s*\n\s*/g, " ") + formatSeparators(findChild(cell, "tcPr", "gridSpan"), 1);
-}
-
-const FORMATTERS = {
-  t: formatText,
-  r: formatRun,
-  p: formatParagraph,
-  tc: formatCell,
-  tr: formatRow,
-  sym: (symbol) => formatSymbol(getAttribute(symbol, "font"), parseInt(getAttribute(symbol, "char"), 16)),
-  // The parts of an equation.
-  num: (numerator) => `(${formatChildren(numerator)})/`,
-  den: (denominator) => `(${formatChildren(denominator)})`,
-  sup: (exponent) => `^(${formatChildren(exponent)})`,
-  rad: (root) => `√(${formatChildren(root)})`,
-  footnoteReference: (reference) => `[footnote ${getAttribute(reference, "id")}]`,
-  endnoteReference: (reference) => `[endnote ${getAttribute(reference, "id")}]`,
-  footnote: formatNote,
-  endnote: formatNote,
-};
-
-// A note with a type is a separator line.
-function formatNote(note) {
-  return getAttribute(note, "type") ? "" : `[${note.localName} ${getAttribute(note, "id")}] ${formatChildren(note)}`;
-}
-
-function formatElement(element) {
-  const name = element.localName;
-  if (SKIPPED_ELEMENTS.has(name)) return "";
-  if (Object.hasOwn(CHARACTER_ELEMENTS, name)) return CHARACTER_ELEMENTS[name];
-  return Object.hasOwn(FORMATTERS, name) ? FORMATTERS[name](element) : formatChildren(element);
-}
-
-async function readPart(archive, name) {
-  return formatElement(parseXml(await archive.readText(name)));
+function formatDocument(parts) {
+  const styleSheet = new StyleSheet(parts.styles);
+  const context = {styleSheet, numbering: new Numbering(parts.numbering, styleSheet), notes: new NoteList(parts)};
+  const background = findPageColor(parts);
+  const sections = listSections(findChild(parts.document, "body"));
+  const bodyReader = new StoryReader(context);
+  const bodies = sections.map(({elements, properties}) => {
+    context.notes.sectionProperties = properties;
+    return [bodyReader.readText(elements, background), ...context.notes.readPendingNotes(context, background)];
+  });
+  const readMargin = ({children}) => new StoryReader(context, true).readText(children, background);
+  const [headers, footers] = ["header", "footer"].map((kind) => readMargins(kind, sections, parts, readMargin));
+  const texts = bodies.flatMap((body, index) => [headers[index] !== headers[index - 1] && headers[index], ...body, footers[index] !== footers[index + 1] && footers[index]]);
+  return `${[...texts, ...context.notes.readPendingNotes(context, background)].filter(Boolean).join("\n\n")}\n`;
 }
 
 export async function readDocx(bytes) {
   try {
-    const archive = new ZipArchive(bytes);
-    const listParts = (kind) => archive.listNames().filter((name) => new RegExp(`^word/${kind}\\d*\\.xml$`).test(name)).sort();
-    if (listParts("document").length === 0) throw new DocumentError("unsupported");
-    const texts = new Set();
-    for (const name of ["header", "document", "footnotes", "endnotes", "footer"].flatMap(listParts)) {
-      texts.add(await readPart(archive, name));
-    }
-    return [...texts].join("\n");
+    return formatDocument(await readPackage(bytes));
   } catch (error) {
     throw error instanceof DocumentError ? error : new DocumentError("damaged");
   }
