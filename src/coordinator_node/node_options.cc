@@ -108,7 +108,9 @@ Result<coordinator::EngineOptions> LoadEngineOptions(const station::CoordinatorC
   CODEDLM_ASSIGN_OR_RETURN(
       const model::Model model,
       model::Model::Open(location.model_directory, location.cache_directory / "embeddings"));
-  CODEDLM_ASSIGN_OR_RETURN(const text::TextCodec codec, model::LoadTextCodec(model));
+  CODEDLM_ASSIGN_OR_RETURN(text::TextCodec codec, model::LoadTextCodec(model));
+  CODEDLM_ASSIGN_OR_RETURN(text::TextCodec codec_copy, model::LoadTextCodec(model));
+  codec.SetRedundantCopy(std::move(codec_copy));
   CODEDLM_RETURN_IF_ERROR(CheckOperatorTexts(config, codec));
   const coding::Code code = coordinator::LowerCode(CreateConfiguredCode(config), data_shard_count);
   CODEDLM_ASSIGN_OR_RETURN(const coordinator::MemoryPlan plan,

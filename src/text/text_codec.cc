@@ -133,17 +133,40 @@ std::string_view TextCodec::GetTokenSpelling(TokenId token) const {
   return special == special_tokens_->end() ? GetTokenBytes(token) : special->second;
 }
 
+Result<std::vector<TokenId>> TextCodec::EncodeRedundantly(
+    const std::function<Result<std::vector<TokenId>>(const TextCodec&)>& encode) const {
+  Result<std::vector<TokenId>> tokens = encode(*this);
+  if (redundant_copy_ == nullptr) return tokens;
+  const Result<std::vector<TokenId>> copy_tokens = encode(*redundant_copy_);
+  const bool are_codec_copies_equal =
+      tokens.IsOk() == copy_tokens.IsOk() && (!tokens.IsOk() || *tokens == *copy_tokens);
+  // After a bit flip, a restart reads the tokenizer and the template from the model file again.
+  CODEDLM_CHECK(are_codec_copies_equal);
+  return tokens;
+}
+
 Result<std::vector<TokenId>> TextCodec::EncodeAnswerStart(std::string text) const {
-  return EncodeText(MarkedText::FromMarkup(std::move(text)), {});
+  const MarkedText markup = MarkedText::FromMarkup(std::move(text));
+  return EncodeRedundantly([&](const TextCodec& codec) { return codec.EncodeText(markup, {}); });
 }
 
 Result<std::vector<TokenId>> TextCodec::EncodePrompt(std::string text) const {
-  return EncodeText(MarkedText::FromMarkup(std::move(text)), leading_tokens_);
+  const MarkedText markup = MarkedText::FromMarkup(std::move(text));
+  return EncodeRedundantly(
+      [&](const TextCodec& codec) { return codec.EncodeText(markup, codec.leading_tokens_); });
 }
 
 Result<std::vector<TokenId>> TextCodec::EncodeChat(std::span<const ChatMessage> messages,
                                                    const ChatOptions& options,
                                                    bool checks_separators) const {
+  return EncodeRedundantly([&](const TextCodec& codec) {
+    return codec.EncodeMessages(messages, options, checks_separators);
+  });
+}
+
+Result<std::vector<TokenId>> TextCodec::EncodeMessages(std::span<const ChatMessage> messages,
+                                                       const ChatOptions& options,
+                                                       bool checks_separators) const {
   CODEDLM_RETURN_IF_ERROR(GetChatSupport());
   const Result<MarkedText> prompt = GetChatFormat().RenderMessages(messages, options);
   if (!prompt.IsOk()) return MakeTemplateError(prompt.GetStatus());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -30,6 +31,12 @@ class TextCodec {
 
   // The byte-level tokenizer of presets.
   static TextCodec CreateByteLevel(uint32_t vocabulary_size, uint32_t context_length);
+
+  // `copy` is a separate load of the same bundle. Both then encode each text, and a difference,
+  // which means damaged memory, ends the process. Call it before any other thread has the codec.
+  void SetRedundantCopy(TextCodec copy) {
+    redundant_copy_ = std::make_shared<const TextCodec>(std::move(copy));
+  }
 
   uint32_t GetVocabularySize() const { return vocabulary_size_; }
   uint32_t GetContextLength() const { return context_length_; }
@@ -74,6 +81,12 @@ class TextCodec {
   Status LoadBundle(ByteView bytes);
   void LoadReasoningTags();
   void LoadTextMarkers();
+  // Returns the result of `encode` for this codec, after comparing it with the redundant copy's.
+  Result<std::vector<TokenId>> EncodeRedundantly(
+      const std::function<Result<std::vector<TokenId>>(const TextCodec&)>& encode) const;
+  Result<std::vector<TokenId>> EncodeMessages(std::span<const ChatMessage> messages,
+                                              const ChatOptions& options,
+                                              bool checks_separators) const;
   Result<std::vector<TokenId>> EncodeText(const MarkedText& text,
                                           std::span<const TokenId> leading_tokens) const;
 
@@ -90,6 +103,7 @@ class TextCodec {
   ReasoningTags reasoning_tags_;
   std::optional<ReasoningTokens> reasoning_tokens_;
   Json sampling_defaults_;
+  std::shared_ptr<const TextCodec> redundant_copy_;  // May be null.
 };
 
 // Packs the tokenizer, end tokens and chat template of a Hugging Face model directory into one

@@ -2,14 +2,17 @@
 
 import os
 import shutil
+import signal
 import struct
 import subprocess
 from pathlib import Path
 
 import pytest
 
+from api_support import call_api
+from load_tool.bit_flips import flip_text_bits
 from load_tool.processes import wait_until
-from load_tool.station import get_binary_path
+from load_tool.station import get_binary_path, start_station
 from station_checks import run_checked_traffic
 
 SINE_COEFFICIENT = 0x2956329D  # Of the polynomial that RoPE uses.
@@ -81,3 +84,23 @@ def test_coordinator_does_not_start_from_a_damaged_program_file(launch_station, 
         "the coordinator runs again",
     )
     assert fetch_status(station)["coordinators"][0]["self_check_failures"] == 1
+
+
+def test_coordinator_with_a_damaged_chat_template_ends_and_encodes_no_prompt(tiny_model, tmp_path):
+    layout = ("--coordinators", "1", "--devices", "4", "-k", "2", "-f", "1")
+    with start_station(tiny_model, tmp_path / "station", layout) as station:
+        node, replica = station.coordinators[0], station.replicas[0]
+        node.process.send_signal(signal.SIGSTOP)
+        wait_until(node.process.is_paused, "the coordinator has stopped")
+        assert flip_text_bits(node.process, b"assistant: ") > 0
+        node.process.send_signal(signal.SIGCONT)
+        body = {"messages": [{"role": "user", "content": "Hello"}], "max_tokens": 1}
+        with pytest.raises(OSError):
+            call_api(replica, "POST", "/v1/chat/completions", body)
+        wait_until(
+            lambda: any(
+                "are_codec_copies_equal" in path.read_text(errors="replace")
+                for path in station.directory.rglob("*.log")
+            ),
+            "the log names the failed comparison",
+        )

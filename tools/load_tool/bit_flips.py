@@ -126,3 +126,22 @@ def _flip_bits(
     finally:
         if not was_paused:
             process.send_signal(signal.SIGCONT)
+
+
+def flip_text_bits(process: Process, text: bytes) -> int:
+    """Flips one bit in each copy of ASCII `text` in anonymous memory. Returns their number.
+
+    Consecutive copies get different flips.
+    """
+    with Path(f"/proc/{process.pid}/mem").open("r+b", buffering=0) as file:
+        addresses = [
+            pages.start + match.start()
+            for pages in _list_resident_ranges(process.pid)
+            for match in re.finditer(
+                re.escape(text), _read_memory(file.fileno(), pages.start, len(pages))
+            )
+        ]
+        for index, address in enumerate(addresses):
+            bit, offset = divmod(index % (5 * len(text)), len(text))
+            os.pwrite(file.fileno(), bytes([text[offset] ^ 1 << bit]), address + offset)
+    return len(addresses)

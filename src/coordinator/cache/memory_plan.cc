@@ -156,9 +156,10 @@ Result<MemoryPlan> MakeMemoryPlan(const model::ModelConfig& config, const coding
                      plan.shard_bytes);
   }
 
+  plan.head_row_bytes = kLogitCopyCount * config.vocabulary_size * sizeof(int32_t);
   plan.session_bytes =
       OpenBlock::GetSerializedSize(model::KvLayout(config), model::kBlockPositions) +
-      kLogitCopyCount * config.vocabulary_size * sizeof(int32_t);
+      plan.head_row_bytes;
   plan.write_back_bytes = kWriteBackBlockCount * plan.block.value_bytes;
   const uint64_t sealing_bytes =
       kWriteBackBlockCount * code.GetDeviceCount() * plan.block.share_bytes;

@@ -50,6 +50,7 @@ struct MemoryPlan {
   uint64_t fixed_bytes = 0;       // etcd, buffers, parameters, keys and shards in transit.
   uint64_t cache_bytes = 0;       // Metadata, sessions, resident blocks and write_back_bytes.
   uint64_t session_bytes = 0;     // An open block, and a row in the LM head.
+  uint64_t head_row_bytes = 0;    // That row.
   uint64_t write_back_bytes = 0;  // Sealed blocks over the resident budget, not yet on devices.
   uint64_t resident_limit_bytes = 0;
 

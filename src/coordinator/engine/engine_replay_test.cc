@@ -12,6 +12,7 @@ class EngineReplayTest : public EngineFixture {
     const InferenceJob& job = jobs_["answer"];
     const auto on_progress = [this](const ReplayProgress& progress) {
       is_impossible_ = progress.is_impossible;
+      max_pass_sample_count_ = std::max(max_pass_sample_count_, progress.samples.size());
       samples_.resize(progress.first_index);
       for (const sampling::SampledToken& sample : progress.samples)
         samples_.push_back(sample.token);
@@ -40,6 +41,7 @@ class EngineReplayTest : public EngineFixture {
   Engine& GetAuditor() { return engines_[1]->engine; }
 
   std::vector<TokenId> samples_;
+  size_t max_pass_sample_count_ = 0;
   bool is_impossible_ = false;
 };
 
@@ -153,6 +155,20 @@ TEST_F(EngineReplaySharingTest, ShortReplayGetsMemoryBesideLongOnesThatHoldIt) {
   EXPECT_EQ(std::ranges::count(sampled_ids_, "7"), 0) << "the memory holds all long replays";
   engines_[1]->engine.UpdateReplays({.stopped_ids = {"0", "1", "2", "3", "4", "5", "6", "short"}});
   WaitUntil([&] { return std::ranges::count(sampled_ids_, "7") == 1; });
+}
+
+TEST_F(EngineReplayTest, LogitsOfAPassFitTheCacheMemory) {
+  const MemoryPlan plan =
+      *MakeMemoryPlan(model_.GetConfig(), code_, {kEngineCount, kMemoryBytes, kMemoryBytes, {}});
+  cache_bytes_[1] = plan.head_row_bytes * 20 * 8 - plan.write_back_bytes;
+  ComputeAnswer();
+  const uint64_t spare_bytes = GetAuditor().GetCache().GetSpareBytes();
+  network_.SetOptions({.delay = {std::chrono::milliseconds(20), std::chrono::milliseconds(20)}});
+  StartReplay(kAnswerLength - 1);
+  scheduler_.RunFor(std::chrono::milliseconds(200));
+  EXPECT_LE(GetAuditor().GetCache().GetSpareBytes(), spare_bytes - 20 * plan.head_row_bytes);
+  ExpectAllSamples();
+  EXPECT_EQ(max_pass_sample_count_, 20);
 }
 
 TEST_F(EngineReplayTest, DistrustedPeersSupplyNeitherBlocksNorSlices) {

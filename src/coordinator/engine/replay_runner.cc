@@ -78,8 +78,13 @@ bool ReplayRunner::FitsMemory(size_t token_count) const {
          plan_.GetReplayBytes(token_count) <= plan_.cache_bytes / 3 * 2;
 }
 
+// The rows of a pass in the LM head take at most an eighth of the cache memory.
+uint32_t ReplayRunner::GetPassRowCount() const {
+  return std::clamp<uint64_t>(plan_.cache_bytes / 8 / plan_.head_row_bytes, 1, kMaxReplayRowCount);
+}
+
 uint32_t ReplayRunner::CountMemoryUnits() const {
-  uint64_t bytes = 0;
+  uint64_t bytes = pipeline_.IsIdle() ? 0 : GetPassRowCount() * plan_.head_row_bytes;
   for (const Replay& replay : replays_) {
     if (replay.session)
       bytes +=
@@ -188,7 +193,7 @@ void ReplayRunner::StartPass() {
   std::vector<std::shared_ptr<Session>> sessions = PrepareSessions(/*is_required=*/true);
   is_pass_required_ = !sessions.empty();
   if (!is_pass_required_ && is_station_idle_) sessions = PrepareSessions(/*is_required=*/false);
-  std::vector<SessionChunk> chunks = FillPass(sessions, kMaxReplayRowCount, /*can_seal=*/true);
+  std::vector<SessionChunk> chunks = FillPass(sessions, GetPassRowCount(), /*can_seal=*/true);
   if (chunks.empty()) return;
   for (const SessionChunk& chunk : chunks)
     last_chunk_numbers_[std::ranges::find(replays_, chunk.session, &Replay::session)->job.user] =

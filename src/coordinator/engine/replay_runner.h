@@ -54,6 +54,7 @@ class ReplayRunner {
   // Returns the sessions that have rows to compute, after giving memory to those that fit.
   std::vector<std::shared_ptr<Session>> PrepareSessions(bool is_required);
   void CreateSession(Replay& replay);
+  uint32_t GetPassRowCount() const;
   void StartPass();
   void EndPass(std::vector<SessionChunk> chunks);
 
