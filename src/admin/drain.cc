@@ -32,14 +32,6 @@ bool HasThisVersion(const Json& coordinator) {
   return client::GetText(coordinator, "version") == GetVersion();
 }
 
-// Only release 0.4.0 can run the masked requests that it acknowledges, until the cluster version
-// is raised.
-bool CanRunMaskedRequests(const Json& status, size_t id) {
-  const Json& coordinator = status.at("coordinators").at(id);
-  return GetClusterVersion(status) < coordinator::kClusterVersion5 &&
-         client::GetText(coordinator, "version") == "0.4.0";
-}
-
 // Calls `visit` with the status of each coordinator that answers, while that one is selected.
 void VisitCoordinators(client::StationClient& client,
                        const std::function<void(const Json&)>& visit) {
@@ -55,49 +47,8 @@ bool ReadDrainFlag(const client::StationClient& client, const char* key) {
   return state.IsOk() && state->value(key, false);
 }
 
-std::string DescribeMaskedRequests(const Json& state) {
-  const int64_t count = state.value("former_mask_requests", 0);
-  return count == 0 ? "" : fmt::format("finishing {} masked requests of version 0.4.0", count);
-}
-
-// Returns which requests an upgrade of coordinator `id` would strand; empty if none. `status` is
-// from FetchBestStatus on `client`.
-Result<std::string> FindMaskObstacle(const client::StationClient& client, const Json& status,
-                                     size_t id) {
-  const bool has_successor = std::ranges::any_of(ListStatusNodes(status), [&](StatusNode node) {
-    return node.is_coordinator && node.id != id && CanRunMaskedRequests(status, node.id) &&
-           node.GetState(status) != "recovering" && !node.IsDrained(status);
-  });
-  if (has_successor) return std::string();
-  // This route waits until the coordinator's mirror of the store is current.
-  CODEDLM_RETURN_IF_ERROR(client.FetchJsonOnce({.path = "/v1/boards"}).GetStatus());
-  CODEDLM_ASSIGN_OR_RETURN(const Json state, client.FetchJsonOnce({.path = kMaintenancePath}));
-  if (HasThisVersion(GetOwnEntry(status))) return DescribeMaskedRequests(state);
-  // Release 0.4.0 does not tell which requests are masked, and its drain holds those too.
-  CODEDLM_ASSIGN_OR_RETURN(const Json current, client.FetchJsonOnce({.path = "/v1/status"}));
-  const Json& counts = current.at("requests");
-  const int64_t count = counts.value("queued", 0) + counts.value("running", 0);
-  if (count == 0) return std::string();
-  return fmt::format("finishing {} requests that may need version 0.4.0{}", count,
-                     state.value("is_station_drained", false) ? "; run 'codedlm resume'" : "");
-}
-
-// A coordinator that is down cannot be drained, but its upgrade would strand the requests that wait
-// for its version. Returns an empty string if there are none.
-Result<std::string> DescribeStrandedRequests(const client::StationClient& client,
-                                             const Json& status, StatusNode node) {
-  if (!node.is_coordinator || node.IsInContact(status) ||
-      GetClusterVersion(status) >= coordinator::kClusterVersion5) {
-    return std::string();
-  }
-  CODEDLM_ASSIGN_OR_RETURN(const std::string text, FindMaskObstacle(client, status, node.id));
-  if (text.empty()) return text;
-  return fmt::format("{}; {} is down, so start it without an upgrade", text, node.GetName());
-}
-
 // As the `poll` of WaitForCompletion. Coordinator `id` is the current one of `client`.
-Result<std::string> AdvanceCoordinatorDrain(const client::StationClient& client, size_t id,
-                                            client::StationClient& station_client) {
+Result<std::string> AdvanceCoordinatorDrain(const client::StationClient& client, size_t id) {
   CODEDLM_ASSIGN_OR_RETURN(const Json state,
                            client.SendCoordinatorCommand({"POST", kCoordinatorDrainPath}));
   // Held requests wait for the end of the station's drain, which permits any restart.
@@ -108,9 +59,7 @@ Result<std::string> AdvanceCoordinatorDrain(const client::StationClient& client,
     return fmt::format("draining coordinator {}: it owns {} requests, and {} clients wait on it",
                        id, state.at("owned_requests").dump(), state.at("open_answers").dump());
   }
-  CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchBestStatus(station_client));
-  if (!CanRunMaskedRequests(status, id)) return std::string();
-  return FindMaskObstacle(station_client, status, id);
+  return std::string();
 }
 
 // As the `poll` of WaitForCompletion. Coordinator `id` is the current one of `client`.
@@ -159,9 +108,7 @@ Result<StatusNodes> DrainBoard(client::StationClient& client, StatusNode node, D
   Json status;
   const auto check_restart = [&]() -> Result<std::string> {
     CODEDLM_ASSIGN_OR_RETURN(status, FetchBestStatus(client));
-    CODEDLM_ASSIGN_OR_RETURN(const std::string text,
-                             DescribeStrandedRequests(client, status, nodes[0]));
-    return text.empty() ? FindRestartObstacle(status, nodes) : text;
+    return FindRestartObstacle(status, nodes);
   };
   CODEDLM_RETURN_IF_ERROR(WaitForCompletion(timeout, check_restart));
   if (!nodes[0].is_coordinator || !nodes[0].IsInContact(status)) return nodes;
@@ -180,11 +127,9 @@ Result<StatusNodes> DrainBoard(client::StationClient& client, StatusNode node, D
 }
 
 Status DrainCoordinator(client::StationClient client, size_t id, Duration timeout) {
-  client::StationClient station_client = client;
   CODEDLM_RETURN_IF_ERROR(SelectCoordinatorById(client, id));
   const bool was_drained = ReadDrainFlag(client, "is_coordinator_drained");
-  Status status = WaitForCompletion(
-      timeout, [&] { return AdvanceCoordinatorDrain(client, id, station_client); });
+  Status status = WaitForCompletion(timeout, [&] { return AdvanceCoordinatorDrain(client, id); });
   if (!status.IsOk() && !was_drained) EndCoordinatorDrain(client, id);
   return status;
 }
@@ -195,19 +140,11 @@ void EndCoordinatorDrain(client::StationClient client, size_t id) {
 }
 
 Status DrainStation(client::StationClient& client, Duration timeout) {
-  CODEDLM_ASSIGN_OR_RETURN(const Json best_status, FetchBestStatus(client));
+  CODEDLM_RETURN_IF_ERROR(FetchBestStatus(client).GetStatus());
   const bool was_drained = ReadDrainFlag(client, "is_station_drained");
-  // In a partly upgraded station, masked requests run in spite of the drain, so none may follow.
-  std::vector<size_t> drained_ids;
-  VisitCoordinators(client, [&](const Json& status) {
-    const size_t id = status.at("coordinator_id");
-    if (!HasThisVersion(GetOwnEntry(best_status)) || !CanRunMaskedRequests(best_status, id)) return;
-    if (!ReadDrainFlag(client, "is_coordinator_drained")) drained_ids.push_back(id);
-    static_cast<void>(client.SendCoordinatorCommand({"POST", kCoordinatorDrainPath}));
-  });
   const auto describe_drain = [](const Json& state) {
     const Json& count = state.at("running_requests");
-    return count == 0 ? DescribeMaskedRequests(state)
+    return count == 0 ? std::string()
                       : fmt::format("draining the station: {} requests run", count.dump());
   };
   // Each POST writes to the store, so only the first and the last poll send one.
@@ -224,7 +161,6 @@ Status DrainStation(client::StationClient& client, Duration timeout) {
   };
   Status status = WaitForCompletion(timeout, check_drain);
   if (status.IsOk()) return {};
-  for (const size_t id : drained_ids) EndCoordinatorDrain(client, id);
   if (!was_drained) static_cast<void>(client.SendCommand({"DELETE", kStationDrainPath}));
   return status;
 }

@@ -19,15 +19,12 @@ Status SelectCoordinatorById(client::StationClient& client, size_t id);
 
 // Waits until the board of `node` is safe to restart, and returns its nodes. A coordinator among
 // them is then drained.
-// It also waits for the masked requests that may need a coordinator that is down.
 Result<StatusNodes> DrainBoard(client::StationClient& client, StatusNode node, Duration timeout);
-// Waits until the coordinator owns no request, and no client waits on it. The last one of
-// version 0.4.0 also finishes that version's masked requests.
+// Waits until the coordinator owns no request, and no client waits on it.
 Status DrainCoordinator(client::StationClient client, size_t id, Duration timeout);
 // Ignores a coordinator that does not answer, because its restart ends the drain too.
 void EndCoordinatorDrain(client::StationClient client, size_t id);
-// Waits until no answer runs. New requests are acknowledged, and wait. In a station of mixed
-// versions, the coordinators of 0.4.0 are also drained, and their masked requests finish.
+// Waits until no answer runs. New requests are acknowledged, and wait.
 Status DrainStation(client::StationClient& client, Duration timeout);
 // Ends the drains of the station and of every reachable coordinator.
 // `selects_coordinator`, if given, limits those by their ids.

@@ -16,7 +16,7 @@ namespace {
 // to a restarted coordinator within this time.
 constexpr Duration kUpgradeSettleTime = std::chrono::seconds(8);
 
-constexpr const char* kMinRollingVersion = "0.4.0";
+constexpr const char* kMinRollingVersion = "0.5.0";
 
 std::string GetNodeText(const Json& status, StatusNode node, std::string_view key) {
   return client::GetText(node.GetEntry(status), key);
@@ -161,8 +161,8 @@ class RollingUpgrade {
     return nodes;
   }
 
-  // As the `poll` of WaitForCompletion. The coordinators are first, because structured
-  // requests wait for the cluster version once one of them is upgraded.
+  // As the `poll` of WaitForCompletion. The coordinators are first, because the cluster
+  // version is raised once they are upgraded.
   Result<std::string> SelectNodes(StatusNodes& selected_nodes) {
     CODEDLM_RETURN_IF_ERROR(UpdateStatus());
     CODEDLM_RETURN_IF_ERROR(ResumeIfServing());

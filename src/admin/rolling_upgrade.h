@@ -16,7 +16,7 @@ struct UpgradeOptions {
 // Upgrades every board that has another version, each as soon as it is safe to restart, and waits
 // for the cluster version. The devices that never become safe restart together while the station is
 // drained. A second call continues an interrupted one. Refuses a downgrade, and a station whose
-// coordinators have a version before 0.4.0.
+// coordinators have a version before 0.5.0.
 Status UpgradeStation(client::StationClient& client, const UpgradeOptions& options);
 
 }  // namespace codedlm::admin

@@ -1,4 +1,4 @@
-"""`codedlm upgrade` against a mock station, whose nodes can have release 0.4.0."""
+"""`codedlm upgrade` against a mock station, whose nodes can have release 0.5.0."""
 
 import json
 import re
@@ -12,7 +12,7 @@ import pytest
 from load_tool.errors import LoadToolError
 from load_tool.station import get_binary_path, run_command
 
-LEGACY_VERSION = "0.4.0"
+LEGACY_VERSION = "0.5.0"
 DEVICE_COUNT = 14
 COORDINATOR_NAMES = [f"coordinator {index}" for index in range(3)]
 
@@ -28,14 +28,10 @@ class MockStation:
         self.upgraded_names = set()
         self.drained_ids = set()
         self.unavailable_ids = set()
-        self.error_statuses = {}  # By path.
         self.is_drained = False
         self.legacy_version = LEGACY_VERSION
         self.data_shard_count = 8  # With 10, no device is safe to restart.
         self.can_raise_version = True
-        # The masked requests end after this many polls while coordinator 2 is drained.
-        self.masked_poll_count = 0
-        self.queued_count = 0
         self.open_answer_count = 0
         self.open_held_answer_count = 0
 
@@ -66,8 +62,8 @@ class MockStation:
         is_raised = self.can_raise_version and names <= self.upgraded_names
         return {
             "coordinator_id": coordinator_id,
-            "cluster_version": 6 if is_raised else 4,
-            "requests": {"queued": self.queued_count, "running": 0},
+            "cluster_version": 6 if is_raised else 5 if self.legacy_version == "0.5.0" else 4,
+            "requests": {"queued": 0, "running": 0},
             "code": {"n": DEVICE_COUNT, "k": self.data_shard_count, "f": 2},
             "model": {"digest": "00"},
             "coordinators": [
@@ -86,15 +82,9 @@ class MockStation:
             (self.drained_ids.add if method == "POST" else self.drained_ids.discard)(coordinator_id)
         if path.endswith("/revision"):
             return {"revision": 1}
-        if path == "/v1/maintenance" and 2 in self.drained_ids and self.masked_poll_count > 0:
-            self.masked_poll_count -= 1
-            if self.masked_poll_count == 0:
-                self.events.append("masked requests end")
-        is_upgraded = f"coordinator {coordinator_id}" in self.upgraded_names
         return {
             "is_station_drained": self.is_drained,
             "is_coordinator_drained": coordinator_id in self.drained_ids,
-            "former_mask_requests": min(self.masked_poll_count, 1) if is_upgraded else 0,
             "running_requests": 0,
             "owned_requests": 0,
             "open_answers": self.open_answer_count,
@@ -111,7 +101,7 @@ def make_handler(station, coordinator_id):
     class Handler(BaseHTTPRequestHandler):
         def send_reply(self):
             body = json.dumps(station.handle_call(coordinator_id, self.command, self.path)).encode()
-            self.send_response(station.error_statuses.get(self.path, 200))
+            self.send_response(200)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
             self.wfile.write(body)
@@ -182,7 +172,7 @@ def test_repeated_upgrade_ends_the_drain_of_an_interrupted_one(station, tmp_path
 
 @pytest.mark.parametrize(
     ("version", "message"),
-    [("0.3.0", "stop the nodes of all boards"), (None, "before 0.4.0"), ("0.10.0", "downgrade")],
+    [("0.4.0", "stop the nodes of all boards"), (None, "before 0.5.0"), ("0.10.0", "downgrade")],
 )
 def test_upgrade_from_an_unsupported_version_changes_nothing(station, tmp_path, version, message):
     station.legacy_version = version
@@ -226,65 +216,6 @@ def test_shared_board_with_two_addresses_gets_one_installation(
     run_command(*make_upgrade_command(station, tmp_path, ssh_program))
     expected_addresses = ["127.0.0.2", "127.0.0.3"] if has_separate_host else ["127.0.0.2"]
     assert address_file.read_text().split() == expected_addresses
-
-
-@pytest.mark.parametrize("is_drained", [False, True])
-def test_last_legacy_coordinator_finishes_the_masked_requests(station, tmp_path, is_drained):
-    station.upgraded_names = set(list_device_names(0))
-    station.is_drained = is_drained
-    station.masked_poll_count = 5
-    run_upgrade(station, tmp_path)
-    expected = [["coordinator 0"], ["coordinator 1"], "masked requests end", ["coordinator 2"]]
-    assert station.events == expected
-
-
-def test_station_drain_closes_the_legacy_coordinators_and_finishes_the_masked_requests(station):
-    station.upgraded_names = {"coordinator 1"}
-    station.masked_poll_count = 1000
-    with pytest.raises(LoadToolError, match="finishing 1 masked requests"):
-        run_drain(station, "--station")
-    assert (station.is_drained, station.drained_ids) == (False, set())
-    station.masked_poll_count = 3
-    run_drain(station, "--station", timeout_seconds=60)
-    assert (station.masked_poll_count, station.drained_ids) == (0, {0, 2})
-
-
-def test_only_coordinator_is_not_upgraded_while_its_drain_holds_requests(station, tmp_path):
-    station.coordinator_count = 1
-    station.is_drained = True
-    station.queued_count = 1
-    with pytest.raises(LoadToolError, match=r"may need version 0\.4\.0; run 'codedlm resume'"):
-        run_command(*make_upgrade_command(station, tmp_path, "true"), "--timeout-seconds", 10)
-    assert station.drained_ids == set()
-
-
-def test_drain_of_the_last_legacy_coordinator_fails_while_requests_wait_for_its_return(station):
-    station.upgraded_names = {"coordinator 0", "coordinator 1"}
-    station.unavailable_ids = {2}
-    run_drain(station, "--coordinator", 2)
-    station.masked_poll_count = 1
-    with pytest.raises(LoadToolError, match="coordinator 2 is down, so start it without"):
-        run_drain(station, "--coordinator", 2)
-
-
-def test_drain_of_a_coordinator_that_is_down_fails_if_the_waiting_requests_are_unknown(station):
-    station.upgraded_names = {"coordinator 0", "coordinator 1"}
-    station.unavailable_ids = {2}
-    station.error_statuses = {"/v1/maintenance": 503}
-    with pytest.raises(LoadToolError, match="HTTP 503"):
-        run_drain(station, "--coordinator", 2)
-    station.upgraded_names.add("coordinator 2")  # After the raise, no request waits for it.
-    run_drain(station, "--coordinator", 2)
-
-
-def test_drained_legacy_coordinator_is_no_successor_of_one_that_is_down(station):
-    station.upgraded_names = {"coordinator 0"}
-    station.unavailable_ids = {2}
-    station.masked_poll_count = 1
-    run_drain(station, "--coordinator", 2)
-    station.drained_ids = {1}
-    with pytest.raises(LoadToolError, match="coordinator 2 is down, so start it without"):
-        run_drain(station, "--coordinator", 2)
 
 
 def test_held_request_does_not_block_the_first_drain_of_an_upgrade(station):

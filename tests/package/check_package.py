@@ -171,7 +171,7 @@ def test_blank_boards_answer_and_change_their_model(network, ssh_command, releas
 
 
 def test_manual_hosts_are_upgraded_by_a_stop_and_a_start(network, ssh_command):
-    """Runs the guide's steps for a release before 0.4.0, whose data tests/releases opens."""
+    """Runs the guide's steps for a release before 0.5.0, whose data tests/releases opens."""
     directory = network.directory / STATION
     hosts = ",".join(COORDINATOR_HOSTS)
     run_command(
@@ -192,7 +192,7 @@ def test_manual_hosts_are_upgraded_by_a_stop_and_a_start(network, ssh_command):
     with run_checked_load(station.replicas, [network.model]) as load:
         pass
 
-    stop, _, start = read_guide_lines("From version 0.3.0 or earlier", "sudo", MAINTENANCE_GUIDE)
+    stop, _, start = read_guide_lines("From version 0.4.0 or earlier", "sudo", MAINTENANCE_GUIDE)
     prepare_boards(boards, lambda board: board.run_script(stop))
     prepare_boards(boards, lambda board: board.install_package(PACKAGE))
     prepare_boards(boards, lambda board: board.run_script(start))

@@ -1,9 +1,8 @@
-"""`codedlm upgrade` on local stations of release 0.4.0. scripts/test-package runs this."""
+"""`codedlm upgrade` on local stations of release 0.5.0. scripts/test-package runs this."""
 
 import re
 import signal
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 
@@ -11,19 +10,17 @@ import pytest
 from legacy_release import INTEGER_FORMAT, LEGACY_BINARY, LEGACY_VERSION, UpgradeLoad
 
 from api_support import call_api, make_request, post_completion
-from load_tool.checker import compute_reference_answers
 from load_tool.fleet import start_fleet
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command, start_station
 from maintenance_load import run_checked_load
-from numpy_reference.model_file import ModelFile
 
 SMALL_STATION = ("--devices", 5, "-k", 2, "-f", 1)
 
 
 @pytest.fixture
 def use_legacy_binary(monkeypatch):
-    """Stations start with release 0.4.0 until the returned function is called."""
+    """Stations start with release 0.5.0 until the returned function is called."""
     monkeypatch.setenv("CODEDLM_BINARY", str(LEGACY_BINARY))
     return monkeypatch.undo
 
@@ -94,22 +91,22 @@ def wait_for_delegation(station):
 
 @pytest.mark.parametrize("order", [(0, 1), (1, 0)])
 def test_loaded_peer_stations_are_upgraded_one_node_at_a_time(
-    legacy_model, tmp_path, use_legacy_binary, order
+    tiny_model, tmp_path, use_legacy_binary, order
 ):
     """Station 0 is busier, so it delegates to the other release in one direction per order."""
     options = {"reconnects": True, "load_class": UpgradeLoad}
-    with start_fleet(legacy_model, tmp_path, [SMALL_STATION] * 2) as stations:
+    with start_fleet(tiny_model, tmp_path, [SMALL_STATION] * 2) as stations:
         use_legacy_binary()
         with (
             run_checked_load(
-                stations[0].replicas, [legacy_model], client_count=18, **options
+                stations[0].replicas, [tiny_model], client_count=18, **options
             ) as load,
-            run_checked_load(stations[1].replicas, [legacy_model], client_count=3, **options),
+            run_checked_load(stations[1].replicas, [tiny_model], client_count=3, **options),
         ):
             wait_for_delegation(stations[0])
             for index in order:
                 upgrade_station(stations[index], tmp_path)
-                load.wait_for_answers(legacy_model)
+                load.wait_for_answers(tiny_model)
                 wait_for_delegation(stations[0])
         assert [station.fetch_excluded_devices() for station in stations] == [[], []]
         for answer in load.answers:
@@ -118,12 +115,12 @@ def test_loaded_peer_stations_are_upgraded_one_node_at_a_time(
 
 
 def test_upgrade_that_is_killed_before_and_after_each_restart_continues(
-    legacy_model, tmp_path, use_legacy_binary
+    tiny_model, tmp_path, use_legacy_binary
 ):
     options = {"reconnects": True, "load_class": UpgradeLoad, "client_count": 6}
-    with start_station(legacy_model, tmp_path / "station", SMALL_STATION) as station:
+    with start_station(tiny_model, tmp_path / "station", SMALL_STATION) as station:
         use_legacy_binary()
-        with run_checked_load(station.replicas, [legacy_model], **options):
+        with run_checked_load(station.replicas, [tiny_model], **options):
             for node in station.nodes:
                 for _ in range(2):
                     with start_upgrade(station, tmp_path) as (_, nodes):
@@ -136,12 +133,12 @@ def test_upgrade_that_is_killed_before_and_after_each_restart_continues(
 
 
 def test_manual_upgrade_in_reverse_order_keeps_a_legacy_assigner(
-    legacy_model, tmp_path, use_legacy_binary
+    tiny_model, tmp_path, use_legacy_binary
 ):
     options = {"reconnects": True, "load_class": UpgradeLoad, "client_count": 9}
-    with start_station(legacy_model, tmp_path / "station", SMALL_STATION) as station:
+    with start_station(tiny_model, tmp_path / "station", SMALL_STATION) as station:
         use_legacy_binary()
-        with run_checked_load(station.replicas, [legacy_model], **options):
+        with run_checked_load(station.replicas, [tiny_model], **options):
             for node in reversed(station.nodes):
                 drain = ("drain", f"--{node.kind}", node.id, "--directory", station.directory)
                 run_command(get_binary_path(), *drain)
@@ -150,60 +147,13 @@ def test_manual_upgrade_in_reverse_order_keeps_a_legacy_assigner(
         check_logs(station)
 
 
-def test_new_arithmetic_is_installed_only_after_the_upgrade(
-    legacy_model, tiny_model, tmp_path, use_legacy_binary
-):
-    with start_station(legacy_model, tmp_path / "station", SMALL_STATION) as station:
-        use_legacy_binary()
-        install = [get_binary_path(), "model", "install", tiny_model]
-        install += ["--directory", station.directory]
-        for command, error in [
-            (install, "upgrade the station first"),
-            ([LEGACY_BINARY, *install[1:]], "has format version 3"),
-        ]:
-            assert error in subprocess.run(command, capture_output=True, text=True).stderr
-
-        node = station.coordinators[0]
-        restart_node(station, node, get_binary_path())
-        wait_until(partial(has_new_version, station, node), f"{node.name} is back")
-        path = "/v1/maintenance/models/" + "1" * 64
-        reply = call_api(station.replicas[0], "POST", path, ModelFile(tiny_model).config)
-        assert reply.status == 400 and "cluster version 5" in reply.body["error"]["message"]
-
-        upgrade_station(station, tmp_path)
-        run_command(*install)
-        body = make_request(max_tokens=200, seed=1)
-        [expected] = compute_reference_answers(tiny_model, [body])
-        [choice] = post_completion(station.replicas[0], body).body["choices"]
-        assert choice["token_ids"] == expected
-
-
-def test_drained_station_finishes_its_masked_requests(legacy_model, tmp_path, use_legacy_binary):
-    with (
-        start_station(legacy_model, tmp_path / "station", SMALL_STATION) as station,
-        ThreadPoolExecutor() as pool,
-    ):
-        use_legacy_binary()
-        replica = station.replicas[0]
-        run_command(get_binary_path(), "drain", "--station", "--directory", station.directory)
-        body = make_request(token_grammar='{"text": "maize"}', ignore_eos=False, stream=True)
-        with replica.send_request("POST", "/v1/completions", body) as response:
-            path = f"/v1/requests/{response.headers['X-Request-Id']}"
-            reader = pool.submit(response.read)
-            upgrade_station(station, tmp_path)
-            reader.exception()
-        assert replica.fetch_json("/v1/maintenance")["is_station_drained"]
-        request = replica.fetch_json(path)
-        assert (request["state"], request["text"]) == ("completed", "maize")
-
-
-def test_legacy_coordinator_that_returns_after_the_raise_serves_nothing(legacy_model, tmp_path):
-    with start_station(legacy_model, tmp_path / "station", SMALL_STATION) as station:
+def test_legacy_coordinator_that_returns_after_the_raise_serves_nothing(tiny_model, tmp_path):
+    with start_station(tiny_model, tmp_path / "station", SMALL_STATION) as station:
         legacy_replica, replica, _ = station.replicas
         restart_node(station, station.coordinators[0], LEGACY_BINARY)
         wait_until(
             lambda: (
-                "format version 2"
+                "upgrade this coordinator"
                 in str(replica.fetch_json("/v1/status")["coordinators"][0]["reason"])
             ),
             "it refuses the store",

@@ -1,4 +1,4 @@
-"""Release 0.4.0, which scripts/test-package builds, and a load that spans an upgrade from it."""
+"""Release 0.5.0, which scripts/test-package builds, and a load that spans an upgrade from it."""
 
 import json
 import subprocess
@@ -7,8 +7,8 @@ from pathlib import Path
 from load_tool.station import get_binary_path
 from maintenance_load import MaintenanceLoad
 
-LEGACY_VERSION = "0.4.0"
-LEGACY_PACKAGE = Path(__file__).parents[2] / "build-released/0f04fac.deb"
+LEGACY_VERSION = "0.5.0"
+LEGACY_PACKAGE = Path(__file__).parents[2] / "build-released/0813c3b3.deb"
 LEGACY_BINARY = LEGACY_PACKAGE.with_suffix(".root") / "usr/bin/codedlm"
 
 END_TOKEN = 256
