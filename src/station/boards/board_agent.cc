@@ -268,12 +268,17 @@ class BoardAgent {
     if (reply.nodes_to_install().empty() && !reply.is_device_replaced() && !removes_coordinator) {
       return {};
     }
-    // The report tells the station not to send a rejected revision again.
+    return TryChangeNodes(reply, removes_coordinator, now);
+  }
+
+  // A failed write is no error of this function. The report then has it as a rejection.
+  Status TryChangeNodes(const proto::EnrollmentReply& reply, bool removes_coordinator,
+                        TimePoint now) {
     const std::string& revision = reply.spec_revision();
     if (revision.empty() ? now < write_retry_time_ : revision == report_.rejected_revision()) {
       return {};
     }
-    Status status = directory_.CheckWriteAccess();
+    Status status = directory_.CheckWriteAccess(reply.nodes_to_install());
     if (status.IsOk()) status = trial_.BeginTrial(reply, now);
     const bool has_stopped_nodes = status.IsOk();
     if (has_stopped_nodes) {

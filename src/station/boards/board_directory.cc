@@ -27,6 +27,14 @@ Status RemoveTree(const fs::path& path) {
   return MakeError(StatusCode::kIoError, "cannot remove {}: {}", path.string(), error.message());
 }
 
+Status CheckDirectoryAccess(const fs::path& path) {
+  return access(path.c_str(), W_OK) == 0 ? Status() : MakeFileError("write to", path);
+}
+
+net::NodeRole GetRole(const proto::NodeFiles& files) {
+  return files.is_coordinator() ? net::NodeRole::kCoordinator : net::NodeRole::kDevice;
+}
+
 Result<std::string> ReadNodeFile(const fs::path& path) {
   CODEDLM_ASSIGN_OR_RETURN(const Bytes content, ReadFile(path));
   return std::string(ViewText(content));
@@ -210,8 +218,29 @@ fs::path BoardDirectory::ReadOtherNodeDataDirectory(net::NodeRole role) const {
   return ReadConfiguredDirectory(GetConfigFile(other_role), "data_directory");
 }
 
-Status BoardDirectory::CheckWriteAccess() const {
-  return access(path_.c_str(), W_OK) == 0 ? Status() : MakeFileError("write to", path_);
+Status BoardDirectory::CheckWriteAccess(
+    const google::protobuf::RepeatedPtrField<proto::NodeFiles>& nodes) const {
+  CODEDLM_RETURN_IF_ERROR(CheckDirectoryAccess(path_));
+  for (const proto::NodeFiles& files : nodes) CODEDLM_RETURN_IF_ERROR(CheckNewDataDirectory(files));
+  return {};
+}
+
+// A device would serve from memory there, and the update would succeed without any witness.
+Status BoardDirectory::CheckNewDataDirectory(const proto::NodeFiles& files) const {
+  const fs::path config_file = GetConfigFile(GetRole(files));
+  const auto file = std::ranges::find(files.files(), config_file.filename().string(),
+                                      &proto::NodeFiles::File::name);
+  if (file == files.files().end() || !fs::exists(config_file)) return {};
+  CODEDLM_ASSIGN_OR_RETURN(const std::string text, RelocateConfig(*file));
+  CODEDLM_ASSIGN_OR_RETURN(const toml::table config, ParseToml(text, config_file));
+  const fs::path directory = config["data_directory"].value_or("");
+  if (directory.is_relative() ||
+      directory == ReadConfiguredDirectory(config_file, "data_directory")) {
+    return {};
+  }
+  const Status status = CreateDirectories(directory);
+  return (status.IsOk() ? CheckDirectoryAccess(directory) : status)
+      .AddContext("data_directory needs write access, and ReadWritePaths in codedlm-board.service");
 }
 
 Status BoardDirectory::InstallNode(const proto::NodeFiles& files) const {
@@ -222,8 +251,7 @@ Status BoardDirectory::InstallNode(const proto::NodeFiles& files) const {
 }
 
 Status BoardDirectory::InstallFromStaging(const proto::NodeFiles& files) const {
-  const net::NodeRole role =
-      files.is_coordinator() ? net::NodeRole::kCoordinator : net::NodeRole::kDevice;
+  const net::NodeRole role = GetRole(files);
   const fs::path staging = GetStagingDirectory();
   CODEDLM_RETURN_IF_ERROR(RemoveTree(staging));
   CODEDLM_RETURN_IF_ERROR(CreatePrivateDirectory(staging));
@@ -282,8 +310,7 @@ Result<std::vector<proto::NodeFiles>> BoardDirectory::ReadConfigFiles() const {
 }
 
 Status BoardDirectory::RestoreConfigFiles(const proto::NodeFiles& files) const {
-  const fs::path directory = GetNodeDirectory(files.is_coordinator() ? net::NodeRole::kCoordinator
-                                                                     : net::NodeRole::kDevice);
+  const fs::path directory = GetNodeDirectory(GetRole(files));
   if (!fs::exists(directory)) return {};  // The node has been replaced.
   for (const proto::NodeFiles::File& file : files.files()) {
     // A failed installation is thus reverted without a write.

@@ -33,7 +33,9 @@ class BoardDirectory {
 
   // Refuses files that no station of the cooperative can have made for this board.
   Status CheckNodeFiles(const proto::NodeFiles& files) const;
-  Status CheckWriteAccess() const;  // Fails on a read-only disk, but not on a full one.
+  // Fails if the board's directory is read-only, or if one of `nodes` would get another data
+  // directory that it cannot write. Creates such a directory.
+  Status CheckWriteAccess(const google::protobuf::RepeatedPtrField<proto::NodeFiles>& nodes) const;
   // Each of these takes full effect or none, also after a power loss. The node must not be running.
   // A node that is new on this board starts with an empty data directory, and any other keeps its
   // data. A removed node's data is erased, because a coordinator's has secrets and users' requests.
@@ -64,6 +66,7 @@ class BoardDirectory {
   }
   Status CreateKey() const;
   Status EraseRemovedNodes() const;
+  Status CheckNewDataDirectory(const proto::NodeFiles& files) const;
   Status InstallFromStaging(const proto::NodeFiles& files) const;
   // Returns an empty path unless the board has a node of the role other than `role`.
   std::filesystem::path ReadOtherNodeDataDirectory(net::NodeRole role) const;

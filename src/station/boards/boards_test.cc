@@ -290,6 +290,19 @@ TEST_F(BoardDirectoryTest, StartKeepsTheDiskCacheOfTheBoardsOnlyNode) {
   }
 }
 
+TEST_F(BoardDirectoryTest, NewDataDirectoryMustBeWritable) {
+  const BoardDirectory board = OpenBoard("a");
+  ASSERT_TRUE(board.InstallNode(MakeFiles(kCoordinator, "a")).IsOk());
+  const auto check_access = [&](const fs::path& directory) {
+    SetDataDirectory(directory);
+    proto::EnrollmentReply reply;
+    *reply.add_nodes_to_install() = MakeFiles(kCoordinator, "a");
+    return board.CheckWriteAccess(reply.nodes_to_install()).GetMessage();
+  };
+  EXPECT_EQ(check_access(path_ / "disk"), "");
+  EXPECT_THAT(check_access(path_ / "board/key.pem/data"), HasSubstr("ReadWritePaths"));
+}
+
 class ConfigTrialTest : public BoardDirectoryTest {
  protected:
   ConfigTrialTest() { CODEDLM_CHECK(board_.InstallNode(MakeFiles(kCoordinator, "a")).IsOk()); }
