@@ -5,4 +5,4 @@
 - **Cause.** The empty chunk after 60 comments existed only for completions, because the ids of the other two APIs count events.
 - **Fix.** They get a `keepalive` or a `ping` event that repeats the last id, so the numbering and resumption are unchanged.
 - **Cost.** None.
-- **Test.** `ApiHandlerTest.LongWaitHasUncountedEventsInTheOtherDialects`.
+- **Test.** `WaitingStreamTest.LongWaitHasUncountedEventsInTheOtherDialects`.

@@ -8,6 +8,7 @@
 #include "api/api_key.h"
 #include "api/status_history.h"
 #include "base/worker_pool.h"
+#include "request/api_dialect.h"
 #include "testing/fakes/simulated_loop.h"
 
 // Covers what a real station cannot be made to do on demand. tests/api/ covers the rest.
@@ -305,6 +306,26 @@ TEST_F(ApiHandlerTest, LongWaitHasEmptyChunksBetweenItsComments) {
   EXPECT_GE(chunk_count, 7);
   EXPECT_THAT(stream, Not(HasSubstr("id: 1")));
 }
+
+class WaitingStreamTest : public ApiHandlerTest,
+                          public ::testing::WithParamInterface<request::ApiDialect> {};
+
+TEST_P(WaitingStreamTest, LongWaitHasUncountedEventsInTheOtherDialects) {
+  record_->spec.api_options =
+      answer::EncodeResponseOptions({.is_chat = true, .is_streamed = true}) +
+      request::EncodeDialect(GetParam());
+  const std::string& stream = SendRequest({.path = "/v1/requests/id/stream"}).body;
+  SendUpdate({.request = record_});
+  scheduler_.RunFor(std::chrono::seconds(150));
+  const std::string event = GetParam() == request::ApiDialect::kMessages
+                                ? "id: 1\nevent: ping\n"
+                                : "id: 2\nevent: keepalive\n";
+  EXPECT_LT(stream.find(event), stream.rfind(event)) << stream;
+}
+
+INSTANTIATE_TEST_SUITE_P(Dialects, WaitingStreamTest,
+                         ::testing::Values(request::ApiDialect::kResponses,
+                                           request::ApiDialect::kMessages));
 
 TEST_F(ApiHandlerTest, StreamEscapesUnicodeLineSeparators) {
   const std::string& stream = SendRequest({.path = "/v1/requests/id/stream"}).body;
