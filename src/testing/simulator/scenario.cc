@@ -271,12 +271,8 @@ std::string DescribeRepair(const CoordinatorRepair& repair) {
                      repair.peer_store_delay / 1s);
 }
 
-}  // namespace
-
-Scenario GenerateScenario(uint64_t seed) {
-  if (seed >= kFirstLayerDescriptionSeed) return GenerateLayerDescriptionScenario(seed);
-  if (seed >= kFirstDiskCacheSeed) return GenerateDiskCacheScenario(seed);
-  if (seed >= kFirstRepairSeed && seed < kFirstAuditSeed) return GenerateRepairScenario(seed);
+// For the ranges that do not draw a scenario of another range.
+Scenario GenerateBaseScenario(uint64_t seed) {
   ScenarioRandom random(seed);
   Scenario scenario{
       .seed = seed,
@@ -322,6 +318,15 @@ Scenario GenerateScenario(uint64_t seed) {
   if (seed >= kFirstAuditSeed && seed < kFirstSickCoordinatorSeed) AddAudits(random, scenario);
   DrawUsers(random, scenario);
   return scenario;
+}
+
+}  // namespace
+
+Scenario GenerateScenario(uint64_t seed) {
+  if (seed >= kFirstLayerDescriptionSeed) return GenerateLayerDescriptionScenario(seed);
+  if (seed >= kFirstDiskCacheSeed) return GenerateDiskCacheScenario(seed);
+  if (seed >= kFirstRepairSeed && seed < kFirstAuditSeed) return GenerateRepairScenario(seed);
+  return GenerateBaseScenario(seed);
 }
 
 std::string_view GetProfileName(Profile profile) {
