@@ -6,6 +6,7 @@
 #include "api/json_response.h"
 #include "api/status_format.h"
 #include "coordinator/models/model_changer.h"
+#include "library/library_replica.h"
 
 namespace codedlm::api {
 namespace {
@@ -127,7 +128,8 @@ admin::RolloutView RolloutController::ObserveStation() {
       status.is_coordinator_drained &&
       status.coordinators[status.coordinator_id].owned_request_count == 0 &&
       status.open_answer_count == (view.is_station_drained ? status.open_held_answer_count : 0) &&
-      options_.model_changer->CountUnreplicatedModels() == 0;
+      options_.model_changer->CountUnreplicatedModels() == 0 &&
+      (options_.library == nullptr || !options_.library->HasOnlyCopy());
   return view;
 }
 

@@ -126,6 +126,19 @@ Result<std::optional<PassageIndex>> LibraryReplica::GetIndex() const {
   return snapshot_->version.empty() ? std::nullopt : std::optional(index_);
 }
 
+bool LibraryReplica::HasOnlyCopy() const {
+  if (!snapshot_) return false;
+  bool has_peer = false;
+  for (const Link& link : links_) {
+    if (!link.IsLocal()) continue;
+    for (const auto& [id, peer] : link.GetPeers()) {
+      if (peer.version.value_or("") >= snapshot_->version) return false;
+      has_peer = true;
+    }
+  }
+  return has_peer;
+}
+
 void LibraryReplica::ReportIndexError(const Status& error) {
   if (error.GetCode() != StatusCode::kCorruption || is_indexing_) return;
   spdlog::warn("{}; building it again", error.GetMessage());

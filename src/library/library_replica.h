@@ -40,6 +40,9 @@ class LibraryReplica {
   // Returns nullopt if there is no library. Fails with kUnavailable unless the index is usable, and
   // is known to be at least as recent as any confirmed revision that does not conflict.
   Result<std::optional<PassageIndex>> GetIndex() const;
+  // Whether another coordinator of this station reports an earlier revision, and none reports this
+  // one or a later one.
+  bool HasOnlyCopy() const;
   // Builds the index again if `error`, which came from PassageIndex, means that it is damaged.
   void ReportIndexError(const Status& error);
 

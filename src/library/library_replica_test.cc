@@ -110,6 +110,19 @@ TEST_F(LibraryReplicaTest, CoordinatorThatMissedARevisionNeverServesItsOwn) {
   EXPECT_TRUE(HasWord(2, "blight"));
 }
 
+TEST_F(LibraryReplicaTest, CopyIsTheOnlyOneUntilAnotherCoordinatorHasFetchedIt) {
+  is_one_station_ = true;
+  SignRevision("rust", 2);
+  for (uint32_t id = 0; id < 3; ++id) StartCoordinator(id);
+  const LibraryReplica& replica = coordinators_[2]->replica;
+  for (int step = 0; step < 100'000 && !replica.HasOnlyCopy(); ++step)
+    scheduler_.RunFor(std::chrono::microseconds(100));
+  EXPECT_TRUE(replica.HasOnlyCopy());
+  ASSERT_TRUE(WaitForWord(0, "rust"));
+  scheduler_.RunFor(seconds(2));
+  EXPECT_FALSE(replica.HasOnlyCopy());
+}
+
 TEST_F(LibraryReplicaTest, OnlyAnIntactCopyReportsAnEmptyLibrary) {
   is_one_station_ = true;
   ASSERT_TRUE(WriteFileAtomically(directories_[0].GetPath() / "manifest", {ViewBytes("x")}).IsOk());

@@ -222,7 +222,7 @@ TEST_F(MemberTrustTest, StartWithoutDevicesIsConfirmedByThoseThatTheStationCompu
   const uint32_t device_count = std::exchange(online_device_count_, 0);
   StartAll();
   ASSERT_TRUE(WaitForAccess(0));
-  EXPECT_THAT(GetStore(0).CheckWitnesses(1).GetMessage(), HasSubstr("0 of"));
+  EXPECT_THAT(GetStore(0).CheckWitnesses(1).GetMessage(), ::testing::HasSubstr("0 of"));
   online_device_count_ = 3;  // With k = 1 and f = 2.
   EXPECT_TRUE(RetryUntilSuccess([&] { return GetStore(0).CheckWitnesses(1).IsOk(); }));
   EXPECT_FALSE(GetStore(0).CheckWitnesses(8).IsOk());
