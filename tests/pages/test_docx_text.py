@@ -45,6 +45,7 @@ NUMBERING = (
     "<w:num w:numId='3'><w:abstractNumId w:val='1'/></w:num>"
 )
 PARTS = {
+    "custom_xml": "<plot><dose>2</dose><dose>3</dose></plot>",
     "styles": STYLES,
     "numbering": NUMBERING,
     "footnotes": f"<w:footnote w:id='2'>{make_paragraph('On clay 9 L')}</w:footnote>"
@@ -78,6 +79,11 @@ def make_list(*items):
 
 def make_lines_cell(*lines):
     return make_cell("".join(make_paragraph(make_run(line)) for line in lines))
+
+
+def make_bound_control(path, text):
+    properties = f"<w:sdtPr><w:dataBinding w:xpath='{path}'/><w:text/></w:sdtPr>"
+    return f"<w:sdt>{properties}<w:sdtContent>{make_paragraph(text)}</w:sdtContent></w:sdt>"
 
 
 HALF = make_math("f", make_math("num", "1"), make_math("den", "2"))
@@ -178,6 +184,41 @@ CASES = {
             [1000, 1000, 1000],
         ),
         "N | P\n1 | 2\nN | N | P\n1 | 2 | 2 [columns unclear]",
+    ),
+    "irregular-rows": (
+        make_table(
+            [
+                ["Crop", "N", "P"],
+                [make_cell("Maize", "<w:tcW w:type='dxa' w:w='2000'/>"), "40"],
+                ["Rice", make_cell("1", "<w:tcBorders><w:tl2br w:val='single'/></w:tcBorders>")],
+                ["Oats", make_cell("2", make_value("vMerge", "restart"))],
+                [
+                    "<w:trPr><w:del/></w:trPr>",
+                    "Rye",
+                    make_cell("", make_value("vMerge", "restart")),
+                ],
+                ["Teff", make_cell("", "<w:vMerge/>")],
+            ],
+            [1000, 1000, 1000],
+        ),
+        "Crop | N | P\nMaize | 40 | [columns unclear]\nRice | 1 [unreadable: crossed-out cell] |\n"
+        "Oats | 2 |\nTeff | |",
+    ),
+    "bound-controls": (
+        make_bound_control("/ns0:plot[1]/ns0:dose[1]", "2")
+        + make_bound_control("/plot/dose[2]", "2"),
+        "2\n2[unreadable: form field with two values]",
+    ),
+    "backdrop": (
+        make_paragraph(
+            "<w:r><w:pict><v:rect style='position:absolute;z-index:-1'/></w:pict></w:r>",
+            make_run("Title", WHITE),
+        )
+        + make_paragraph("2", make_run(".5", WHITE))
+        + make_paragraph(
+            "5 kg", "<w:r><w:pict><v:line style='position:absolute;z-index:-1'/></w:pict></w:r>"
+        ),
+        "Title\n2[unreadable: digits of two colors].5\n5 kg\n[unreadable: drawing]",
     ),
     "tabbed-table": (
         make_paragraph("Crop", TAB, "N", TAB, "P") + make_paragraph("Sweet potato", TAB, "40"),

@@ -87,7 +87,7 @@ def make_relationships(targets):
     return f"<Relationships xmlns='{SCHEMAS}/package/2006/relationships'>{content}</Relationships>"
 
 
-def make_package(body, **contents_by_part):
+def make_package(body, custom_xml="<data/>", **contents_by_part):
     """A part's name, such as `styles` or `header1`, is also the identifier of its relationship."""
     kinds = {name: name.rstrip("0123456789") for name in contents_by_part}
     overrides = "".join(
@@ -102,6 +102,7 @@ def make_package(body, **contents_by_part):
         "word/_rels/document.xml.rels": make_relationships(
             (name, kind, f"{name}.xml") for name, kind in kinds.items()
         ),
+        "customXml/item1.xml": custom_xml,
         "word/document.xml": f"<w:document {NAMESPACES}><w:body>{body}</w:body></w:document>",
     }
     for name, kind in kinds.items():

@@ -56,7 +56,7 @@ export function inspectDrawing(drawing, isInMargin) {
   const isBackground = elements.some(isBehindText);
   let construct = [...CONSTRUCTS_BY_ELEMENT].find(([name]) => select(name).length > 0)?.[1];
   const isOneText = textBoxes.length + captions.length === 1 && shapes.length <= 1;
-  const isDecoration = (isInMargin && shapes.length > 0) || (isPlain && (!isFloating || isBackground));
+  const isDecoration = (isInMargin && shapes.length > 0) || (isPlain && (!isFloating || (isBackground && !isLine)));
   if (elements.length > 0 && !isOneText && !isDecoration) construct ??= "drawing";
   const isLogo = construct === "picture" && (isInMargin || select("decorative").some(({attributes}) => isSet(attributes.val)));
   return {isFloating, textBoxes, captions, isLine, mark: isLogo ? "[picture]" : construct && markUnreadable(construct)};

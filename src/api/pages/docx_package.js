@@ -5,6 +5,7 @@ import {parseXml} from "./xml_parser.js";
 import {ZipArchive} from "./zip_reader.js";
 
 const DEFAULT_MAIN_PART = "word/document.xml";
+const DATA_PART = /^(customxml\/item\d*|docprops\/(core|app))\.xml$/;
 const SUPPORTED_EXTENSIONS = new Set(["a14", "v", "w14", "w15", "wp14", "wpc", "wpg", "wps"]);
 // Elements that only attach data to their content, which may be runs, paragraphs, cells or rows.
 const WRAPPER_ELEMENTS = new Set(["customXml", "dir", "hyperlink", "ins", "moveTo", "sdt", "sdtContent", "smartTag"]);
@@ -43,6 +44,30 @@ function selectAlternative(element) {
   return choices.find(isSupported) ?? findChild(element, "Fallback") ?? choices[0];
 }
 
+function listTexts(element) {
+  if (element.localName === "del") return [];
+  return element.localName === "t" ? [element.text] : element.children.flatMap(listTexts);
+}
+
+// Word shows a text control's value from the data part that it is bound to. Returns whether the control's own text differs.
+function hasStaleText(control, dataRoots) {
+  const path = findChild(control, "sdtPr", "text") && findChild(control, "sdtPr", "dataBinding")?.attributes.xpath;
+  if (!path || !findChild(control, "sdtContent")) return false;
+  const steps = [...path.matchAll(/\/(@?)(?:[\w.-]+:)?([^/[]+)(?:\[(\d+)\])?/g)];
+  const followStep = (node, [, isAttribute, name, position = 1]) => (isAttribute ? {text: node?.attributes[name]} : listChildren(node, name)[position - 1]);
+  const values = dataRoots.map((root) => steps.reduce(followStep, {children: [root], attributes: {}})?.text?.replace(/\s/g, "")).filter(Boolean);
+  return values.length > 0 && !values.includes(listTexts(findChild(control, "sdtContent")).join("").replace(/\s/g, ""));
+}
+
+// Appends an element `staleText` to the last run of each such control.
+function flagStaleControls(element, dataRoots) {
+  const findLastRun = (parent) => (parent.localName === "r" ? parent : parent.children.map(findLastRun).findLast(Boolean));
+  if (element.localName === "sdt" && hasStaleText(element, dataRoots)) {
+    (findLastRun(element) ?? findChild(element, "sdtContent")).children.push({localName: "staleText", attributes: {}, children: []});
+  }
+  for (const child of element.children) flagStaleControls(child, dataRoots);
+}
+
 // Returns the children of `element` with alternatives selected, wrappers replaced by their content and invisible
 // elements removed, at every depth. Among properties, `del` and `moveFrom` are flags and remain.
 function normalizeChildren(element) {
@@ -59,6 +84,7 @@ class PartReader {
   #archive;
   #memberNames; // By part name, which ignores case.
   #roots = new Map();
+  #dataRoots;
 
   constructor(bytes) {
     this.#archive = new ZipArchive(bytes);
@@ -72,7 +98,8 @@ class PartReader {
   // Returns the root element, or undefined if the part is missing.
   async readPart(name) {
     if (this.hasPart(name) && !this.#roots.has(name)) {
-      const root = parseXml(await this.#archive.readText(this.#memberNames.get(name)));
+      const root = await this.#parsePart(name);
+      if (hasDescendant(root, ({localName}) => localName === "dataBinding")) flagStaleControls(root, (this.#dataRoots ??= await this.#readDataParts()));
       this.#roots.set(name, Object.assign(root, {children: normalizeChildren(root)}));
     }
     return this.#roots.get(name);
@@ -88,6 +115,17 @@ class PartReader {
         type: Type.split("/").at(-1),
         name: new URL(Target, `file:///${sourceName}`).pathname.slice(1).toLowerCase(),
       }));
+  }
+
+  async #parsePart(name) {
+    return parseXml(await this.#archive.readText(this.#memberNames.get(name)));
+  }
+
+  // Other programs store data here in any encoding, so a part that cannot be parsed is no damage.
+  async #readDataParts() {
+    const roots = [];
+    for (const name of [...this.#memberNames.keys()].filter((candidate) => DATA_PART.test(candidate))) roots.push(await this.#parsePart(name).catch(() => undefined));
+    return roots.filter(Boolean);
   }
 }
 

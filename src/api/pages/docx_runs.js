@@ -26,7 +26,8 @@ export function convertCharacter(character, fontName) {
 export function convertText(text, {asciiFont, otherFont}) {
   const line = text.replace(/[\r\n]/g, " ");
   if (!SYMBOL_FONT.test(asciiFont) && !SYMBOL_FONT.test(otherFont) && !UNREADABLE_CHARACTER.test(line)) return line;
-  return line.replace(/[^\t]/gu, (character) => convertCharacter(character, character < "\x80" ? asciiFont : otherFont || asciiFont));
+  const selectFont = (character) => (character < "\x80" || !otherFont || (character >= "\uf000" && SYMBOL_FONT.test(asciiFont)) ? asciiFont : otherFont);
+  return line.replace(/[^\t]/gu, (character) => convertCharacter(character, selectFont(character)));
 }
 
 // Sets the `script` of runs that are shifted from the baseline. A paragraph may be shifted as a whole.
@@ -48,10 +49,12 @@ function applyUnderlinedSigns(runs) {
   }
 }
 
-function joinsDistinctDigits(left, right) {
-  if (!left?.size || !right.size || left.script !== right.script || left.isStruck !== right.isStruck) return false;
-  const ratio = Math.min(left.size, right.size) / Math.max(left.size, right.size);
-  return ratio <= MAX_DISTINCT_SIZE_RATIO && /\d/.test(left.text.at(-1)) && /^\d/.test(right.text);
+// Returns the mark between two runs whose digits may not form one number, or "".
+function markDigitBoundary(left, right) {
+  if (!left?.size || !right.size || left.script !== right.script || left.isStruck !== right.isStruck) return "";
+  if (!/\d[.,]?\d/.test(/\d?[.,]?$/.exec(left.text.slice(-2))[0] + /^[.,]?\d?/.exec(right.text)[0])) return "";
+  if (left.isWhite !== right.isWhite) return markUnreadable("digits of two colors");
+  return Math.min(left.size, right.size) <= MAX_DISTINCT_SIZE_RATIO * Math.max(left.size, right.size) ? markUnreadable("digits of two sizes") : "";
 }
 
 function markDoubts(runs) {
@@ -67,6 +70,5 @@ export function formatParagraphRuns(allRuns) {
   const runs = markDoubts(allRuns.filter(({text}) => text));
   applyPositions(runs);
   applyUnderlinedSigns(runs);
-  const sizeMark = {text: markUnreadable("digits of two sizes")};
-  return formatRuns(runs.flatMap((run, index) => (joinsDistinctDigits(runs[index - 1], run) ? [sizeMark, run] : run)));
+  return formatRuns(runs.flatMap((run, index) => [{text: markDigitBoundary(runs[index - 1], run)}, run]));
 }

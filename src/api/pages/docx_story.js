@@ -15,7 +15,13 @@ const CHARACTERS_BY_ELEMENT = new Map(Object.entries({tab: "\t", ptab: "\t", br:
 const NOTE_REFERENCE = /^(footnote|endnote|comment)Reference$/;
 const DRAWING_ELEMENTS = new Set(["drawing", "pict", "object"]);
 const CONSTRUCTS_BY_ELEMENT = new Map(
-  Object.entries({altChunk: "embedded document", subDoc: "linked document", contentPart: "handwriting", bdo: "reversed text"}),
+  Object.entries({
+    altChunk: "embedded document",
+    subDoc: "linked document",
+    contentPart: "handwriting",
+    bdo: "reversed text",
+    staleText: "form field with two values",
+  }),
 );
 
 function markElement({localName}) {

@@ -103,6 +103,7 @@ export class StyleSheet {
     return {
       isHidden: isEnabled(findProperty(lists, "vanish")) && !hasConflict,
       isInvisible: getProperty("color")?.toUpperCase() === (shading ?? background),
+      isWhite: getProperty("color")?.toUpperCase() === "FFFFFF",
       isStruck: isEnabled(findProperty(lists, "strike")) || isEnabled(findProperty(lists, "dstrike")),
       isUnderlined: (getProperty("u") ?? "none") !== "none",
       script: {superscript: "super", subscript: "sub"}[getProperty("vertAlign")],

@@ -33,17 +33,26 @@ function locateCells(row) {
   return cells;
 }
 
+// A diagonal border over a number may cancel it.
+function markCrossedCell(cell, blocks) {
+  const isCrossed = ["tl2br", "tr2bl"].some((name) => !["nil", "none"].includes(getValue(cell, "tcPr", "tcBorders", name) ?? "none"));
+  return isCrossed && blocks.some(({text}) => /\d/.test(text)) ? [...blocks, {text: markUnreadable("crossed-out cell")}] : blocks;
+}
+
 // Sets the `blocks` of each cell. A merged cell shows those of its first row, unless that row is deleted.
 function readRows(table, readCell) {
   let cellsAbove = new Map();
-  const rows = listChildren(table, "tr").filter((row) => !findChild(row, "trPr", "del"));
-  return rows.flatMap((row) => {
+  return listChildren(table, "tr").flatMap((row) => {
     const cells = locateCells(row).filter(({element}) => !findChild(element, "tcPr", "cellDel"));
+    if (findChild(row, "trPr", "del")) {
+      for (const {element, start} of cells) if (!continuesMerge(element, "vMerge")) cellsAbove.delete(start);
+      return [];
+    }
     for (const cell of cells) {
       const isContinuation = continuesMerge(cell.element, "vMerge") || findChild(cell.element, "tcPr", "cellMerge")?.attributes.vMerge === "cont";
       const above = isContinuation && cellsAbove.get(cell.start);
       cell.isMerged = Boolean(findChild(cell.element, "tcPr", "vMerge") ?? findChild(cell.element, "tcPr", "cellMerge"));
-      cell.blocks = above ? above.blocks : readCell(cell.element, row);
+      cell.blocks = above ? above.blocks : markCrossedCell(cell.element, readCell(cell.element, row));
       cell.isUnclear = Boolean(above) && (above.end !== cell.end || !above.isMerged);
     }
     cellsAbove = new Map(cells.map((cell) => [cell.start, cell]));
@@ -52,15 +61,28 @@ function readRows(table, readCell) {
   });
 }
 
+function listGridOffsets(table) {
+  const offsets = [0];
+  for (const {attributes} of listChildren(findChild(table, "tblGrid"), "gridCol")) offsets.push(offsets.at(-1) + parseFloat(attributes.w));
+  return offsets;
+}
+
+// In a row that lacks cells, Word may widen one to its `tcW` and move the later ones, although it spans one column.
+function hasOversizedCell(cells, offsets) {
+  const isOversized = ({element, start, end}) => {
+    const {type, w} = findChild(element, "tcPr", "tcW")?.attributes ?? {};
+    return type === "dxa" && parseFloat(w) > (1 + MAX_SLIVER_FRACTION) * (offsets[end] - offsets[start]);
+  };
+  return cells.at(-1).end < offsets.length - 1 && cells.slice(0, -1).some(isOversized);
+}
+
 // Returns the indexes of the grid columns that become columns of the text.
-function selectColumns(table, rows) {
+function selectColumns(rows, offsets) {
   const spans = [...new Map(rows.flat().map((cell) => [`${cell.start} ${cell.end}`, cell])).values()];
   const borders = [...new Set(spans.flatMap(({start, end}) => [start, end]))].sort((left, right) => left - right);
   if (borders.at(-1) > MAX_COLUMN_COUNT || borders.length * Math.max(rows.length, spans.length) > MAX_CELL_COUNT) {
     throw new DocumentError("tooLong", `a table has over ${MAX_COLUMN_COUNT} columns or ${MAX_CELL_COUNT} cells`);
   }
-  const offsets = [0];
-  for (const {attributes} of listChildren(findChild(table, "tblGrid"), "gridCol")) offsets.push(offsets.at(-1) + parseFloat(attributes.w));
   const columns = borders.slice(0, -1).filter((column, index) => {
     const width = offsets[borders[index + 1]] - offsets[column];
     const isSliverOf = ({start, end}) => width < MAX_SLIVER_FRACTION * (offsets[end] - offsets[start]);
@@ -109,8 +131,9 @@ function straddlesHeader(indexes, headerIndexes, texts) {
   });
 }
 
-function formatGrid(rows, columns) {
-  const headerIndexes = assignColumns(rows[0], columns);
+function formatGrid(rows, columns, offsets) {
+  const headerRows = rows.slice(0, 2).filter((cells, index) => index === 0 || !formatCells(cells).some((text) => /^\d/.test(text)));
+  const headers = headerRows.map((cells) => assignColumns(cells, columns));
   let length = 0;
   const lines = rows.map((cells) => {
     const [texts, indexes] = [formatCells(cells), assignColumns(cells, columns)];
@@ -118,7 +141,7 @@ function formatGrid(rows, columns) {
     const values = indexes.every((index) => index === 0) ? columns.map((_, column) => (column === 0 ? texts[0] : "")) : indexes.map((index) => texts[index] ?? "");
     length += values.reduce((sum, value) => sum + value.length, 0);
     if (length > MAX_TABLE_LENGTH) throw new DocumentError("tooLong", `a table has over ${MAX_TABLE_LENGTH} characters`);
-    const isUnclear = cells.some((cell) => cell.isUnclear) || straddlesHeader(indexes, headerIndexes, texts);
+    const isUnclear = cells.some((cell) => cell.isUnclear) || hasOversizedCell(cells, offsets) || headers.some((header) => straddlesHeader(indexes, header, texts));
     return values.join(" | ") + (isUnclear ? ` ${COLUMNS_UNCLEAR}` : "");
   });
   return {text: lines.join("\n"), isTable: true};
@@ -127,10 +150,11 @@ function formatGrid(rows, columns) {
 // Returns the table's blocks. `readCell(cell, row)` returns those of a cell. Rows of one cell above the header are titles.
 export function readTable(table, readCell) {
   const rows = readRows(table, readCell);
-  const columns = selectColumns(table, rows);
+  const offsets = listGridOffsets(table);
+  const columns = selectColumns(rows, offsets);
   const headerIndex = rows.findIndex((cells) => columns.length > 1 && assignColumns(cells, columns).some((index) => index !== 0));
   const blocks = rows.slice(0, headerIndex < 0 ? rows.length : headerIndex).flatMap(([cell]) => cell.blocks);
-  if (headerIndex >= 0) blocks.push(formatGrid(rows.slice(headerIndex), columns));
+  if (headerIndex >= 0) blocks.push(formatGrid(rows.slice(headerIndex), columns, offsets));
   const children = [table, ...listChildren(table, "tr")].flatMap((element) => element.children);
   if (children.some(({localName}) => !KNOWN_CHILDREN.has(localName))) blocks.push({text: markUnreadable("part of a table")});
   return blocks;
