@@ -11,7 +11,7 @@ found eight further ways to change a dose without a message.
 
 **Checks.** All with LibreOffice 7.4. Word itself was not available.
 
-- 170 files from the test data of pandoc, mammoth and docx2python, most of them saved by Word, were all read. Their words and numbers were compared with LibreOffice's PDF of each.
+- 171 files from the test data of pandoc, mammoth and docx2python, of which 53 name Word as their program, were all read. Their words and numbers were compared with LibreOffice's PDF of each.
   The differences that were examined were comments, equations, tracked changes, marked objects and words that the PDF breaks. Two long files were not examined word by word.
 - 500 seeds of `tests/support/docx_generator.py` gave exactly the expected text, without a mark. 40 did so again after LibreOffice had saved them.
 - Files from pandoc, from a web page in LibreOffice, and from python-docx with each of its 100 table styles had no mark and no changed value.

@@ -4,7 +4,7 @@ import {findChild, getValue, hasDescendant, isEnabled, listChildren} from "./doc
 
 const DEFAULT_FONT_SIZE = 20;
 const HALF_POINTS_BY_UNIT = {pt: 2, pc: 24, pi: 24, in: 144, cm: 144 / 2.54, mm: 144 / 25.4};
-// If two kinds of style set one of these, the standard toggles it and LibreOffice overrides it.
+// If two kinds of style set one of these, the standard toggles it, which its author may not expect.
 const TOGGLE_PROPERTIES = ["strike", "vanish"];
 // Run properties that are read, and then those that change no value.
 const KNOWN_RUN_PROPERTIES = new Set(

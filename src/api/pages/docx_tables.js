@@ -132,8 +132,8 @@ function straddlesHeader(indexes, headerIndexes, texts) {
 }
 
 function formatGrid(rows, columns, offsets) {
-  const headerRows = rows.slice(0, 2).filter((cells, index) => index === 0 || !formatCells(cells).some((text) => /^\d/.test(text)));
-  const headers = headerRows.map((cells) => assignColumns(cells, columns));
+  // The second row may subdivide the merged cells of the first.
+  const headers = rows.slice(0, rows[1]?.length > rows[0].length ? 2 : 1).map((cells) => assignColumns(cells, columns));
   let length = 0;
   const lines = rows.map((cells) => {
     const [texts, indexes] = [formatCells(cells), assignColumns(cells, columns)];
