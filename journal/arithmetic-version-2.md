@@ -69,6 +69,19 @@ For 1.7B, the seeds gave 86.2, 85.3, 90.7, 91.0 and 85.6 with version 1; 86.4, 8
 - **Version 2's weights probably cost 1.7B another point,** at 2.6 standard errors of five seeds. 360M shows nothing, within its larger error. I did not find the cause. The candidates are the values' rotation and
   the blocks of the down input. The importer can drop either without a new format, so the next step is the same series without each.
 
+### Without the rotation, or without the blocks
+
+A temporary patch of the importer set the signs' seed and dropped one candidate at a time. Each import of 1.7B has 5 bits, the 8-bit cache and one calibration file of the model's own chats, and each seed has four chats, or 96 facts.
+A busy machine allowed only these seeds, and no import of version 1.
+
+| Import | Probability of the right value by seed, % | Less version 2, with its standard error |
+|---|---|---|
+| Version 2 | 87.3, 83.4, 87.0 |  |
+| Without the values' rotation | 87.1, 85.4, 88.2 | +1.0 ± 0.6 |
+| With one block | 86.3, 84.8, 86.6 | -0.0 ± 0.7 |
+
+The rotation is the likelier cause, but so few seeds do not show it, and the defaults are unchanged. The rotation exists for the narrow cache, so the next series needs about ten seeds, with and without it, on that cache.
+
 ## Rows that take the whole-row step
 
 | Model | Rows, over all layers | With the whole-row step |
