@@ -24,7 +24,7 @@ std::string EncodeTicket(const ContinuationSigner& signer,
   ticket.set_parameters(sampling::EncodeInferenceParameters(request.spec.parameters));
   ticket.set_api_options(request.spec.api_options);
   ticket.set_cache_partition(request.spec.cache_partition);
-  ticket.set_requires_audit(request.audit.is_required && !request.audit.is_optional);
+  ticket.set_requires_audit(request.audit.is_required);
   return ticket.SerializeAsString();
 }
 

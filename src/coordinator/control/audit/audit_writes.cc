@@ -68,7 +68,6 @@ void AuditTransaction::WriteVerdict(const RequestEntry& entry, RequestRecord req
   const Verdict verdict = DecideVerdict(request, GetAuditorMask());
   audit.state = verdict.state;
   ApplyVerdict(verdict, context, ledger_);
-  if (audit.state == AuditState::kSkipped && audit.is_optional) return ReleaseTokens(entry);
   if (audit.state == AuditState::kSkipped)
     audit.reason = "no two coordinators can audit the answer";
   if (audit.state == AuditState::kFailed) {
@@ -86,13 +85,6 @@ void AuditTransaction::SkipAudit(const RequestEntry& entry, std::string reason) 
   AuditRecord audit = entry.record->audit;
   audit.state = AuditState::kSkipped;
   audit.reason = std::move(reason);
-  WriteAudit(entry, audit);
-}
-
-void AuditTransaction::ReleaseTokens(const RequestEntry& entry) {
-  if (!CanChangeAudit(entry)) return;
-  AuditRecord audit = entry.record->audit;
-  audit.is_required = audit.is_optional = false;
   WriteAudit(entry, audit);
 }
 

@@ -24,8 +24,6 @@ class AuditTransaction {
   // decides a pending audit whose missing auditors are in quarantine or no longer configured.
   void UpdateVerdict(const RequestEntry& entry);
   void SkipAudit(const RequestEntry& entry, std::string reason);
-  // Likewise. Turns an optional required audit into an idle-time one.
-  void ReleaseTokens(const RequestEntry& entry);
   store::Transaction Finish() &&;
 
  private:

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <ranges>
 
 #include "coordinator/control/audit/audit_rules.h"
 
@@ -15,8 +14,6 @@ namespace {
 constexpr size_t kMaxIdleReplayCount = 4;
 // Each pass reads all shards, so a replay follows a running answer in steps of this length.
 constexpr Duration kAppendInterval = std::chrono::seconds(1);
-// An optional audit may add this much to a token gap, which a failover keeps below 2 s.
-constexpr Duration kMaxOptionalAuditDelay = std::chrono::milliseconds(1800);
 
 size_t CountTokens(const RequestRecord& request) {
   return request.spec.prompt.size() + request.answer.size();
@@ -107,33 +104,6 @@ AuditSummary Auditor::GetSummary() const {
   if (!pending.empty())
     summary.longest_wait = loop_.GetTime() - pending.begin()->second->finish_time;
   return summary;
-}
-
-bool Auditor::IsAuditableAlone(const RequestRecord& request) const {
-  for (const auto& [order, entry] : mirror_.GetState().GetActiveRequests()) {
-    if (!entry->record->spec.is_background && entry->record->id != request.id) return false;
-  }
-  const size_t confirmation_count =
-      std::ranges::count(request.audit.reports | std::views::values,
-                         AuditReport::Finding::kConfirmed, &AuditReport::finding);
-  const bool has_objection = IsSuspicious(request, /*quarantined_mask=*/0);
-  return has_objection || ChooseAuditors(request, peers_.GetViews(), /*is_overdue=*/true).size() +
-                                  confirmation_count >=
-                              2;
-}
-
-void Auditor::ReleaseOptionalAudits(AuditTransaction& transaction) {
-  for (const auto& [order, entry] : mirror_.GetState().GetWithheldRequests()) {
-    const RequestRecord& request = *entry->record;
-    if (!request.audit.is_optional) continue;
-    const std::pair position(request.id, request.audit.released_token_count);
-    if (std::exchange(release_position_, position) != position ||
-        request.answer.size() == position.second) {
-      release_time_ = loop_.GetTime();
-    }
-    if (!IsAuditableAlone(request) || loop_.GetTime() - release_time_ > kMaxOptionalAuditDelay)
-      transaction.ReleaseTokens(*entry);
-  }
 }
 
 void Auditor::ApplyLedger() {
@@ -258,9 +228,8 @@ void Auditor::UpdateReplays() {
 void Auditor::StopOtherReplays(const std::vector<const RequestEntry*>& entries,
                                ReplayUpdate& update) {
   std::erase_if(replays_, [&](const auto& replay) {
-    const RequestEntry* entry = mirror_.GetState().FindRequest(replay.first);
     const bool is_selected =
-        std::ranges::count(entries, entry) > 0 && replay.second.is_required == IsUrgent(*entry);
+        std::ranges::count(entries, mirror_.GetState().FindRequest(replay.first)) > 0;
     if (!is_selected) update.stopped_ids.push_back(replay.first);
     return !is_selected;
   });
@@ -270,7 +239,6 @@ void Auditor::StartReplay(const RequestEntry& entry, ReplayUpdate& update) {
   if (!mirror_.VerifyRequest(entry)) return;
   const RequestRecord& request = *entry.record;
   Replay& replay = replays_[request.id];
-  replay.is_required = IsUrgent(entry);
   replay.results.is_impossible = crashed_ids_.contains(kReplayIdPrefix + request.id);
   if (replay.results.is_impossible) return;
   const std::function<void(const ReplayProgress&)> on_progress = replay.guard.WrapCallback(
@@ -325,10 +293,7 @@ void Auditor::CommitReports() {
     }
     transaction.AddReport(*entry, report);
   }
-  if (peers_.IsAssigner()) {
-    ReleaseOptionalAudits(transaction);
-    EndBlockedAudits(transaction);
-  }
+  if (peers_.IsAssigner()) EndBlockedAudits(transaction);
   committer_.CommitTransaction(std::move(transaction).Finish());
 }
 

@@ -28,14 +28,11 @@ class Auditor {
   void OnMirrorChanged(const ChangeSummary& summary, bool is_reload);
   void RunTick();
   AuditSummary GetSummary() const;
-  // Returns whether `request` is the only question, and can be audited beside its answer.
-  bool IsAuditableAlone(const RequestRecord& request) const;
 
  private:
   struct Replay {
     ReplayProgress results;  // From the answer's first token.
     size_t sent_token_count = 0;
-    bool is_required = false;
     CallbackGuard guard;
   };
 
@@ -59,8 +56,6 @@ class Auditor {
   // Ends the audits for which no further report can come.
   void EndBlockedAudits(AuditTransaction& transaction) const;
 
-  void ReleaseOptionalAudits(AuditTransaction& transaction);
-
   const RequestLogOptions& options_;
   EventLoop& loop_;
   Mirror& mirror_;
@@ -71,9 +66,6 @@ class Auditor {
   std::set<std::string> crashed_ids_;  // From this coordinator's crash reports.
   TimePoint busy_time_;                // When the station last had other work.
   TimePoint next_append_time_;
-  // The optional audit's request and released token count, and since when further tokens wait.
-  std::pair<std::string, uint32_t> release_position_;
-  TimePoint release_time_;
   bool is_idle_ = false;  // As the engine knows it.
 };
 

@@ -94,17 +94,12 @@ class ReplicatedRequestLog final : public RequestLog {
     const std::shared_ptr<const ContinuedAnswer> continued = spec.continued_answer;
     const std::string id = MakeSubmissionId(spec, idempotency_key);
     // With an id of its own, a request differs from an expired one with the same idempotency key.
-    const auto request = std::make_shared<RequestRecord>(RequestRecord{
+    const auto request = std::make_shared<const RequestRecord>(RequestRecord{
         .id = idempotency_key.empty() ? id : MakeRequestId(),
         .spec = std::move(spec),
         .model_digest = model_digest,
         .created_unix_seconds = continued ? continued->created_unix_seconds : GetUnixSeconds(),
         .audit = *audit});
-    if (audit->state == AuditState::kPending && !audit->is_required &&
-        !request->spec.is_background && GetClusterVersion() >= kClusterVersion6 &&
-        pending_submissions_.empty() && auditor_.IsAuditableAlone(*request)) {
-      request->audit.is_required = request->audit.is_optional = true;
-    }
     Mutation submission = MakeSubmission(*request, id);
     RequireSameApiKey(mirror_.GetState(), request->spec.user, submission);
     const Status admission = CheckAdmission(*request);

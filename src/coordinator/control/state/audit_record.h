@@ -53,8 +53,6 @@ struct AuditRecord {
 
   AuditState state = AuditState::kSkipped;
   bool is_required = false;  // Clients get only the released tokens until the audit has passed.
-  // Nobody has asked for is_required, so the station clears both to stream without the audit.
-  bool is_optional = false;
   uint32_t released_token_count = 0;
   bool is_cancelled = false;  // The user has cancelled a complete answer that was not released.
   std::map<uint32_t, AuditReport> reports;  // By coordinator id.

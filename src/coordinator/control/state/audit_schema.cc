@@ -13,7 +13,6 @@ proto::AuditValue MakeAuditValue(const AuditRecord& audit) {
   proto::AuditValue value;
   value.set_state(static_cast<uint32_t>(audit.state));
   value.set_is_required(audit.is_required);
-  value.set_is_optional(audit.is_optional);
   value.set_released_token_count(audit.released_token_count);
   value.set_is_cancelled(audit.is_cancelled);
   for (const auto& [id, report] : audit.reports) {
@@ -73,7 +72,6 @@ Result<AuditRecord> DecodeAudit(const store::KeyChange& change) {
   if (value.state() > static_cast<uint32_t>(AuditState::kFailed)) return MakeDamageError(change);
   AuditRecord audit{.state = static_cast<AuditState>(value.state()),
                     .is_required = value.is_required(),
-                    .is_optional = value.is_optional(),
                     .released_token_count = value.released_token_count(),
                     .is_cancelled = value.is_cancelled(),
                     .reason = value.reason(),

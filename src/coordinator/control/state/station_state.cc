@@ -255,8 +255,6 @@ Status StationState::IndexRequests(const ChangeSummary& summary) {
     if (entry.record->audit.is_required) {
       if (!entry.released_record) entry.released_record = std::make_shared<RequestRecord>();
       UpdateReleasedRecord(*entry.record, *entry.released_record);
-    } else {
-      entry.released_record = nullptr;
     }
     entry.record_checksum = entry.ComputeChecksum();
     store::Revision& start_revision = start_revisions_[entry.record->spec.user];
