@@ -9,7 +9,7 @@ This bug is open.
 
 ## The attempt
 
-A station usually has one question or none. The attempt gave such a question a required audit that the station could take back. The assigner released its tokens when another question arrived,
+A station usually has one question or none. The attempt, commit 26907b82, gave such a question a required audit that the station could take back. The assigner released its tokens when another question arrived,
 when fewer than two coordinators could audit, or when the audit had delayed a token by 1.8 s. So it refused nothing that the default answers.
 
 These runs used `13b` with one layer, 4 devices with k = 2, and answers of 60 tokens. The station had four cores of a machine with a load of over 100, so the times are rough. A follow-up repeats the prompt and adds 20 tokens.
