@@ -58,9 +58,6 @@ Status CheckLineSyntax(std::string_view text) {
 }
 
 Status CheckLineMembers(const request::SourceValue& line) {
-  static const Json kRules = {
-      {"custom_id", "any"}, {"method", "any"}, {"url", "any"}, {"body", "any"}};
-  CODEDLM_RETURN_IF_ERROR(line.CheckMembers(kRules));
   const request::SourceValue id = line.GetChild("custom_id");
   if ((!id.GetJson().is_string() && !schema::IsNumber(id.GetJson())) ||
       id.FormatSource().size() > kMaxCustomIdBytes) {
@@ -79,13 +76,16 @@ Status CheckLineMembers(const request::SourceValue& line) {
   return stream.GetJson() == true ? stream.MakeValueError("false in a batch") : Status();
 }
 
-Result<InputLine> ParseInputLine(std::string_view text, uint32_t number) {
+Result<InputLine> ParseInputLine(std::string_view text, uint32_t number, bool is_stored) {
+  static const Json kRules = {
+      {"custom_id", "any"}, {"method", "any"}, {"url", "any"}, {"body", "any"}};
   CODEDLM_RETURN_IF_ERROR(CheckLineSyntax(text));
   schema::MemberInfo members;
   const std::optional<Json> root =
       schema::ParseExactJson(ReplaceUnpairedSurrogates(std::string(text)), kMaxJsonDepth, &members);
   if (!root) return Status(StatusCode::kInvalidArgument, "it is nested too deeply");
   const request::SourceValue line(*root, members);
+  if (!is_stored) CODEDLM_RETURN_IF_ERROR(line.CheckMembers(kRules));
   CODEDLM_RETURN_IF_ERROR(CheckLineMembers(line));
   const Json& url = GetMember(*root, "url");
   return InputLine{number, line.GetChild("custom_id").FormatSource(),
@@ -146,7 +146,8 @@ Result<Form> ParseForm(std::string_view content_type, std::string_view body) {
                    kMaxFormFieldCount);
 }
 
-Result<std::vector<InputLine>> ParseInputLines(std::string_view text, uint32_t& line_count) {
+Result<std::vector<InputLine>> ParseInputLines(std::string_view text, uint32_t& line_count,
+                                               bool is_stored) {
   std::vector<InputLine> lines;
   while (!text.empty()) {
     // A concatenation of files has a byte order mark at the start of each.
@@ -154,14 +155,14 @@ Result<std::vector<InputLine>> ParseInputLines(std::string_view text, uint32_t& 
     content = content.substr(0, content.find_last_not_of("\r\n") + 1);
     ++line_count;
     // White space counts, because the store gets the line as it is.
-    if (content.size() > kMaxLineBytes) {
+    if (!is_stored && content.size() > kMaxLineBytes) {
       return MakeError(StatusCode::kInvalidArgument,
                        "line {}: it has {} bytes, but the limit is {}", line_count, content.size(),
                        kMaxLineBytes);
     }
     content = content.substr(0, content.find_last_not_of(" \t") + 1);
     if (content.empty()) continue;
-    Result<InputLine> line = ParseInputLine(content, line_count);
+    Result<InputLine> line = ParseInputLine(content, line_count, is_stored);
     if (!line.IsOk()) {
       return MakeError(StatusCode::kInvalidArgument, "line {}: {}", line_count,
                        line.GetStatus().GetMessage());
@@ -182,7 +183,8 @@ Result<InputFile> ParseInputFile(std::string_view text) {
   while (!text.empty()) {
     std::string& chunk = file.chunks.emplace_back();
     while (!text.empty() && chunk.size() < kMinChunkBytes) chunk += TakeLine(text);
-    CODEDLM_ASSIGN_OR_RETURN(const auto lines, ParseInputLines(chunk, line_count));
+    CODEDLM_ASSIGN_OR_RETURN(const auto lines,
+                             ParseInputLines(chunk, line_count, /*is_stored=*/false));
     for (const InputLine& line : lines)
       CODEDLM_RETURN_IF_ERROR(AddInputLine(line, numbers_by_id, file));
   }

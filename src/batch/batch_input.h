@@ -36,7 +36,9 @@ struct InputLine {
 };
 
 // Returns the requests in the whole lines `text`, and adds all its lines to `line_count`.
-Result<std::vector<InputLine>> ParseInputLines(std::string_view text, uint32_t& line_count);
+// A stored line may have further members and any padding, which release 0.5.0 accepted.
+Result<std::vector<InputLine>> ParseInputLines(std::string_view text, uint32_t& line_count,
+                                               bool is_stored = true);
 
 struct InputFile {
   std::vector<std::string> chunks;  // Whole lines; together they are the file.

@@ -28,6 +28,16 @@ TEST(BatchInputTest, LineEndsByteOrderMarksAndEmptyLinesChangeNoRequest) {
   }
 }
 
+TEST(BatchInputTest, LinesThatAnEarlierReleaseStoredStayReadable) {
+  const std::string text = R"({"custom_id":7,"body":{},"metadata":{}})"
+                           "\n" +
+                           MakeInputLine(1) + std::string(kMaxLineBytes, ' ');
+  uint32_t line_count = 0;
+  const Result<std::vector<InputLine>> lines = ParseInputLines(text, line_count);
+  ASSERT_TRUE(lines.IsOk());
+  EXPECT_EQ(lines->size(), 2);
+}
+
 TEST(BatchInputTest, ErrorNamesItsLineAlsoInALaterChunk) {
   std::string start;
   for (int id = 1; id <= 1000; ++id) start += MakeInputLine(id) + "\r\n";

@@ -26,6 +26,13 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
     }
     return now >= *submission_deadline;
   };
+  // A call can wait for hours, during which a peer may be removed. A failure keeps the list.
+  auto discovery_time = std::chrono::steady_clock::now();
+  const auto update_peers = [&] {
+    if (std::chrono::steady_clock::now() - discovery_time < kDiscoveryPeriod) return;
+    static_cast<void>(client.DiscoverStations());
+    discovery_time = std::chrono::steady_clock::now();
+  };
   FailoverCall call(
       client,
       client.AuthorizeRequest(
@@ -35,6 +42,7 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
        .on_notice = listener.on_notice,
        .is_interrupted = [&] { return should_end_call(call); },
        .list_peers = [&] { return client.SelectOwnPeers(); },
+       .on_home_refusal = update_peers,
        .starts_at_peer = client.IsStationDark(),
        .on_peer_serving =
            [&](const PeerStation& peer, const std::string&) {
@@ -52,14 +60,8 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
   if (!is_acknowledged) return ConvertErrorResponse(response, call.GetRoute().GetUrl());
   const std::string request_id(net::GetHeader(response.headers, "x-request-id"));
   Status outcome;
-  auto discovery_time = std::chrono::steady_clock::now();
   const Status status = call.ReadStream([&](const StreamEvent& event) {
-    // A call can wait for hours, during which a peer may be removed. A failure keeps the list.
-    if (std::chrono::steady_clock::now() - discovery_time >= kDiscoveryPeriod &&
-        call.GetRoute().GetPeer() == nullptr) {
-      static_cast<void>(client.DiscoverStations());
-      discovery_time = std::chrono::steady_clock::now();
-    }
+    if (call.GetRoute().GetPeer() == nullptr) update_peers();
     if (event.is_comment) return listener.on_comment(event.data);
     if (event.data == kDoneEventData) return;
     const Json chunk = *ParseJsonObject(event.data);

@@ -79,6 +79,7 @@ Result<net::HttpResponse> FailoverCall::FetchResponse() {
     const bool is_transient = response.IsOk()
                                   ? IsWorthRetrying(*response)
                                   : response.GetStatus().GetCode() == StatusCode::kUnavailable;
+    if (is_transient && response.IsOk() && route_.GetPeer() == nullptr) options_.on_home_refusal();
     if (!is_transient ||
         !PrepareRetry(response.IsOk() ? ConvertErrorResponse(*response, route_.GetUrl())
                                       : response.GetStatus())) {

@@ -24,6 +24,8 @@ struct FailoverOptions {
   // Returns the stations to which the call may move now, in this order. Each must accept the
   // request's key. It runs before each attempt.
   std::function<std::vector<PeerStation>()> list_peers = [] { return std::vector<PeerStation>(); };
+  // Runs after each response of the client's own station that is worth a retry.
+  std::function<void()> on_home_refusal = [] {};
   bool starts_at_peer = false;
   bool defers_delivery = false;  // See TakeDelivery.
   // Runs when a peer station has acknowledged or continued the request `id`.

@@ -249,6 +249,11 @@ std::string FindTitleAmbiguity(const MemberTable& table) {
   return {};
 }
 
+bool IsLastWordLowerCase(const ListedMember& member) {
+  const char letter = member.name[member.name.rfind(' ') + 1];
+  return letter >= 'a' && letter <= 'z';
+}
+
 // Returns why the rows below the header may not be exactly `members`, or an empty string.
 std::string FindLineAmbiguity(const MemberTable& table, std::span<const ListedMember> members,
                               const std::vector<std::string>& requested) {
@@ -268,6 +273,9 @@ std::string FindLineAmbiguity(const MemberTable& table, std::span<const ListedMe
     } else if (expects_several_words && IsSingleWord(members[index]) &&
                (!has_attributes[index] || index + 1 == members.size())) {
       reason = "has only one word, so it may be a heading or a total";
+    } else if (index + 1 == members.size() && !has_attributes[index] &&
+               IsLastWordLowerCase(members[index]) && !IsLastWordLowerCase(members[0])) {
+      reason = "ends in a word in lower case, so it may be a note";
     }
     if (!reason.empty()) return FormatLineAmbiguity(row.line_number, reason);
   }

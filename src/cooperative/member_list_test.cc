@@ -133,6 +133,8 @@ TEST(MemberListTest, ARowThatIsSetApartIsAmbiguousWhateverItsWords) {
     EXPECT_THAT(GetAmbiguities(text), HasSubstr("follows an empty row")) << text;
   }
   EXPECT_THAT(GetAmbiguities("Name\nAna Ruiz\nvacant\nEva Huber\n"), HasSubstr("only one word"));
+  EXPECT_THAT(GetAmbiguities("Name\n\nAna Ruiz\n\nEva Huber\n\nPrepared by the secretary\n"),
+              HasSubstr("may be a note"));
 }
 
 TEST(MemberListTest, ACellOverSeveralLinesMayHideMembers) {

@@ -104,6 +104,11 @@ Status LibraryStore::CheckDiskSpace(uint64_t bytes) const {
   std::error_code error;
   const uint64_t free_bytes = space(directory_, error).available;
   if (free_bytes >= *reserved_disk_bytes_ + bytes) return {};
+  uint64_t library_bytes = bytes;
+  for (const Digest& digest : stored_parts_) {
+    if (library_bytes <= kMaxExemptLibraryBytes) library_bytes += GetPartBytes(digest);
+  }
+  if (library_bytes <= kMaxExemptLibraryBytes) return {};
   return MakeError(
       StatusCode::kResourceExhausted,
       "the library needs at least {} further bytes with its index, but the disk has {} "

@@ -23,6 +23,8 @@ inline constexpr size_t kMaxManifestBytes = 512 << 10;
 inline constexpr size_t kMaxLibraryPageCount = 100'000;
 // The index of a part takes up to this many times its bytes.
 inline constexpr uint64_t kIndexSizeFactor = 3;
+// A library of this size cannot endanger the store, and may use its reserve.
+inline constexpr uint64_t kMaxExemptLibraryBytes = uint64_t{1} << 20;
 
 // One revision of the library.
 struct Manifest {
@@ -73,7 +75,8 @@ class LibraryStore {
   // Deletes a part that fails its digest, so that it is requested again.
   Result<std::string> ReadPart(const Digest& digest);
   uint64_t GetPartBytes(const Digest& digest) const;  // 0 for a missing part.
-  // Fails with kResourceExhausted unless the disk has `bytes` beyond the reserved ones.
+  // Fails with kResourceExhausted unless the disk has `bytes` beyond the reserved ones, or the
+  // library stays within kMaxExemptLibraryBytes.
   Status CheckDiskSpace(uint64_t bytes) const;
 
   // Installs the next revision, with `documents`. `new_parts` are those that this copy lacks. It

@@ -97,8 +97,9 @@ Status UpdateParts(SqliteDatabase& database, LibraryStore& store, uint64_t index
     new_parts.push_back(digest);
     bytes += kIndexSizeFactor * store.GetPartBytes(digest);
   }
-  if (index_bytes > 0) bytes = 2 * bytes + (former_parts.empty() ? 0 : 2 * index_bytes);
-  if (bytes > 0) CODEDLM_RETURN_IF_ERROR(store.CheckDiskSpace(bytes));
+  // An update writes each page twice. The space for a new index was checked with its parts.
+  bytes = 2 * bytes + (former_parts.empty() ? 0 : 2 * index_bytes);
+  if (index_bytes > 0 && bytes > 0) CODEDLM_RETURN_IF_ERROR(store.CheckDiskSpace(bytes));
   for (const Digest& digest : new_parts)
     CODEDLM_RETURN_IF_ERROR(InsertPart(database, store, digest));
   for (const std::string& part : former_parts) CODEDLM_RETURN_IF_ERROR(DeletePart(database, part));

@@ -112,13 +112,17 @@ TEST_F(PromptFidelityTest, NumericIdsOrderResults) {
 }
 
 TEST_F(PromptFidelityTest, TextOutsideTheContentIsRefused) {
-  for (const char* members :
-       {R"("role": "user", "parts": [{"text": "Q"}])", R"("role": "user", "contents": "Q")",
-        R"("role": "user", "content": "", "parts": ["Q"])", R"("role": "tool", "output": 12)",
-        R"("role": "tool", "result": false)", R"("role": "tool", "content": " ", "output": 12)",
-        R"("role": "assistant", "text": "A", "tool_calls": [{"function": {"name": "f"}}])"}) {
+  for (const auto& [members, name] : std::vector<std::pair<std::string, std::string>>{
+           {R"("role": "user", "parts": [{"text": "Q"}])", "parts"},
+           {R"("role": "user", "contents": "Q")", "contents"},
+           {R"("role": "user", "content": "", "parts": ["Q"])", "parts"},
+           {R"("role": "tool", "output": 12)", "output"},
+           {R"("role": "tool", "result": false)", "result"},
+           {R"("role": "tool", "content": " ", "output": 12)", "output"},
+           {R"("role": "assistant", "text": "A", "tool_calls": [{"function": {"name": "f"}}])",
+            "text"}}) {
     EXPECT_THAT(RenderPrompt(fmt::format("{{{}}}", members)),
-                ::testing::ContainsRegex(R"('messages\[0\]\.[a-z]+' is not implemented)"));
+                HasSubstr(fmt::format("'messages[0].{}' is not implemented", name)));
   }
   EXPECT_THAT(RenderPrompt(R"({"role": "user", "content": "Q", "attachments": [{"url": "a"}]})"),
               HasSubstr("'messages[0].attachments' is not implemented"));
@@ -302,14 +306,15 @@ TEST_F(PromptFidelityTest, CallDataUnderAnotherNameIsRefused) {
         fmt::format(R"({{"role": "assistant", "tool_calls": [{{{}}}]}}, {{"role": "tool", {}}})",
                     call, result));
   };
-  for (const char* call : {R"("function": {"name": "f", "parameters": {"x": 1}})",
-                           R"("function": {"name": "f", "argument": "{\"x\": 1}"})",
-                           R"("function": {"name": "f", "arguments": "", "args": {"x": 1}})",
-                           R"("function": {"name": "f", "arguments": {}, "args": {"x": 1}})",
-                           R"("function": {"name": "f", "arguments": "{}", "args": {"x": 1}})",
-                           R"("function": {"name": "f"}, "arguments": {"x": 1})"}) {
+  for (const auto& [call, name] : std::vector<std::pair<std::string, std::string>>{
+           {R"("function": {"name": "f", "parameters": {"x": 1}})", "function.parameters"},
+           {R"("function": {"name": "f", "argument": "{\"x\": 1}"})", "function.argument"},
+           {R"("function": {"name": "f", "arguments": "", "args": {"x": 1}})", "function.args"},
+           {R"("function": {"name": "f", "arguments": {}, "args": {"x": 1}})", "function.args"},
+           {R"("function": {"name": "f", "arguments": "{}", "args": {"x": 1}})", "function.args"},
+           {R"("function": {"name": "f"}, "arguments": {"x": 1})", "arguments"}}) {
     EXPECT_THAT(render_call(call),
-                ::testing::ContainsRegex("tool_calls.0.[.a-z]+' is not implemented"));
+                HasSubstr(fmt::format("tool_calls[0].{}' is not implemented", name)));
   }
   const std::string_view call = R"("type": "function", "index": 0, "extra_content": {"a": 1},
       "function": {"name": "f", "index": 0, "parameters": {}, "parsed_arguments": null})";

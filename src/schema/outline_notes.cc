@@ -76,17 +76,19 @@ bool NeedsKeywordNote(std::string_view keyword) {
 std::string NormalizeName(std::string_view name) {
   std::string letters;
   for (const uint8_t byte : name) {
-    if (std::isspace(byte) == 0 && std::ispunct(byte) == 0)
-      letters += static_cast<char>(std::tolower(byte));
+    if (byte != ' ' && byte != '_' && byte != '-') letters += static_cast<char>(std::tolower(byte));
   }
   return letters;
 }
 
 // Generators give each property its own name as a title, and each class its name.
 bool IsGeneratedTitle(const Schema& schema, const std::string& title, std::string_view label) {
-  const bool is_class = label.empty() || schema.contains("properties") || schema.contains("enum");
-  return (is_class && title.find(' ') == std::string::npos) ||
-         NormalizeName(title) == NormalizeName(label);
+  const Schema& values = GetKeyword(schema, "enum");
+  const bool is_class = label.empty() || schema.contains("properties") ||
+                        (values.is_array() && !values.empty() && values.front().is_string());
+  const bool is_identifier = std::ranges::all_of(
+      title, [](uint8_t byte) { return std::isalnum(byte) != 0 || byte == '_'; });
+  return (is_class && is_identifier) || NormalizeName(title) == NormalizeName(label);
 }
 
 // Returns a copy of `value` in which each reference is its target, which the model cannot look up.

@@ -68,6 +68,9 @@ TEST(SchemaOutlineTest, EveryDescriptionIsShown) {
            {R"({"$ref": "#/$defs/Rate", "description": "Of lime"})", "<number> (Of lime, In kg)"},
            {R"({"type": "number", "allOf": [{"description": "In kg"}]})", "<number> (In kg)"},
            {R"({"type": "number", "title": "Dose in kg"})", "<number> (Dose in kg)"},
+           {R"json({"type": "number", "title": "Dose (%)"})json", "<number> (Dose (%))"},
+           {R"({"enum": [5, 9], "title": "kg"})", "5 | 9 (kg)"},
+           {R"({"enum": ["5", "9"], "title": "kg/ha"})", R"("5" | "9" (kg/ha))"},
            {R"({"type": "number", "title": "Dose", "default": 1})", "<number>"}}) {
     EXPECT_EQ(DescribeProperty(schema), expected);
   }

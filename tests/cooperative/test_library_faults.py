@@ -147,12 +147,15 @@ def test_confirmed_change_needs_a_majority_and_leaves_the_stores_reserve(tiny_mo
         assert all(shutil.disk_usage(library).free >= 384 << 20 for library in libraries)
         assert run_library_command(directory, "remove", path.name).returncode == 0
 
-        run_command("mount", "-o", "remount,size=1m", libraries[0])
+        for library in libraries:  # Below the reserve, a small library still works.
+            run_command("mount", "-o", "remount,size=8m", library)
+        filler = libraries[0] / "filler"
+        filler.write_bytes(bytes(shutil.disk_usage(libraries[0]).free))
         result = add_document(directory, "second.txt")
         assert (result.returncode, "north lacks the library" in result.stdout) == (0, True), result
         for replica in station.replicas:
             assert list_documents(replica) in (None, ["first.txt", "second.txt"])
-        run_command("mount", "-o", "remount,size=387m", libraries[0])
+        filler.unlink()
 
         assert run_library_command(directory, "remove", "first.txt").returncode == 0
         station.kill_nodes(station.coordinators[1:2], with_store_members=True)

@@ -253,6 +253,31 @@ def test_open_call_does_not_move_to_a_peer_that_was_removed_meanwhile(
             assert select.select([removed_station], [], [], 0)[0] == []
 
 
+def test_refused_ask_updates_its_peers(tiny_model, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    directory = tmp_path / "cooperative"
+    options_by_name = {"east": ("--coordinator-option", "max_queued_requests=1"), "west": ()}
+    with start_cooperative(tiny_model, directory, options_by_name) as ((east, west), key):
+        for station in (west, east):
+            run_command(get_binary_path(), "drain", "--station", "--directory", station.directory)
+        queued_stream = connect_member(east, key).send_request(
+            "POST", "/v1/chat/completions", {**BODY, "stream": True}
+        )
+        url = east.replicas[0].url
+        command = [get_binary_path(), "ask", "--url", url, "--api-key", key, "Which dose?"]
+        with (
+            queued_stream,
+            subprocess.Popen([*command, "--retry-seconds=600"], stderr=subprocess.PIPE) as process,
+        ):
+            try:
+                assert b"the queue is full" in process.stderr.readline()
+                [peer_list_file] = (tmp_path / "cache/codedlm").iterdir()
+                run_cooperative_command(directory, "cooperative", "remove", "west", "--yes")
+                wait_until(lambda: not peer_list_file.exists(), "ask has learned of the removal")
+            finally:
+                process.kill()
+
+
 def test_dark_peer_with_another_model_is_not_listed(tiny_model, tmp_path):
     directory, other_model = tmp_path / "cooperative", tmp_path / "model"
     run_command(
