@@ -10,6 +10,20 @@ namespace {
 // After an interruption, a submission continues for this time, because DELETE needs its id.
 constexpr auto kInterruptedSubmissionTimeout = std::chrono::seconds(10);
 
+Status MakeInterruptionError(const FailoverCall& call) {
+  if (!call.MayBeCommitted())
+    return MakeError(StatusCode::kConflict, "interrupted before the request was accepted");
+  return MakeError(StatusCode::kConflict,
+                   "interrupted without an acknowledgement; the request may still run");
+}
+
+// A call can wait for hours, during which a peer may be removed. A failure keeps the list.
+void UpdatePeersIfDue(StationClient& client, std::chrono::steady_clock::time_point& update_time) {
+  if (std::chrono::steady_clock::now() - update_time < kDiscoveryPeriod) return;
+  static_cast<void>(client.DiscoverStations());
+  update_time = std::chrono::steady_clock::now();
+}
+
 }  // namespace
 
 Result<std::string> ReadAnswer(StationClient& client, const std::string& path, const Json& body,
@@ -26,13 +40,8 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
     }
     return now >= *submission_deadline;
   };
-  // A call can wait for hours, during which a peer may be removed. A failure keeps the list.
-  auto discovery_time = std::chrono::steady_clock::now();
-  const auto update_peers = [&] {
-    if (std::chrono::steady_clock::now() - discovery_time < kDiscoveryPeriod) return;
-    static_cast<void>(client.DiscoverStations());
-    discovery_time = std::chrono::steady_clock::now();
-  };
+  auto update_time = std::chrono::steady_clock::now();
+  const auto update_peers = [&] { UpdatePeersIfDue(client, update_time); };
   FailoverCall call(
       client,
       client.AuthorizeRequest(
@@ -50,12 +59,7 @@ Result<std::string> ReadAnswer(StationClient& client, const std::string& path, c
            }});
   Result<net::HttpResponse> submission = call.FetchResponse();
   is_acknowledged = call.HasStream();
-  if (!is_acknowledged && listener.is_interrupted()) {
-    if (!call.MayBeCommitted())
-      return MakeError(StatusCode::kConflict, "interrupted before the request was accepted");
-    return MakeError(StatusCode::kConflict,
-                     "interrupted without an acknowledgement; the request may still run");
-  }
+  if (!is_acknowledged && listener.is_interrupted()) return MakeInterruptionError(call);
   CODEDLM_ASSIGN_OR_RETURN(const net::HttpResponse response, std::move(submission));
   if (!is_acknowledged) return ConvertErrorResponse(response, call.GetRoute().GetUrl());
   const std::string request_id(net::GetHeader(response.headers, "x-request-id"));

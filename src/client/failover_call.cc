@@ -92,14 +92,14 @@ Result<net::HttpResponse> FailoverCall::FetchResponse() {
 Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
   route_.UpdatePeers(options_.list_peers());
   Result<net::HttpResponse> response = SendRequest(request_);
-  const bool needs_continuation =
-      response.IsOk() && response->status == 404 && !continuation_.is_null();
+  const auto is_not_found = [&] { return response.IsOk() && response->status == 404; };
+  const bool needs_continuation = is_not_found() && !continuation_.is_null();
   if (needs_continuation) {
     response =
         SendRequest({"POST", "/v1/continuations", request_.headers, FormatJson(continuation_)});
   }
   const PeerStation* peer = route_.GetPeer();
-  const bool may_be_elsewhere = response.IsOk() && response->status == 404 && is_known_at_peer_;
+  const bool may_be_elsewhere = is_not_found() && is_known_at_peer_;
   if (peer == nullptr && !needs_continuation && !may_be_elsewhere) return response;
   if (!response.IsOk()) return Status(StatusCode::kUnavailable, response.GetStatus().GetMessage());
   const std::string id(net::GetHeader(response->headers, "x-request-id"));

@@ -249,9 +249,17 @@ std::string FindTitleAmbiguity(const MemberTable& table) {
   return {};
 }
 
-bool IsLastWordLowerCase(const ListedMember& member) {
-  const char letter = member.name[member.name.rfind(' ') + 1];
-  return letter >= 'a' && letter <= 'z';
+std::string FindNoteAmbiguity(const MemberTable& table, std::span<const ListedMember> members) {
+  const auto ends_in_lower_case = [](const ListedMember& member) {
+    const char letter = member.name[member.name.rfind(' ') + 1];
+    return letter >= 'a' && letter <= 'z';
+  };
+  if (FindRowsWithAttributes(table).back() || !ends_in_lower_case(members.back()) ||
+      ends_in_lower_case(members.front())) {
+    return {};
+  }
+  return FormatLineAmbiguity(table.rows.back().line_number,
+                             "ends in a word in lower case, so it may be a note");
 }
 
 // Returns why the rows below the header may not be exactly `members`, or an empty string.
@@ -273,9 +281,6 @@ std::string FindLineAmbiguity(const MemberTable& table, std::span<const ListedMe
     } else if (expects_several_words && IsSingleWord(members[index]) &&
                (!has_attributes[index] || index + 1 == members.size())) {
       reason = "has only one word, so it may be a heading or a total";
-    } else if (index + 1 == members.size() && !has_attributes[index] &&
-               IsLastWordLowerCase(members[index]) && !IsLastWordLowerCase(members[0])) {
-      reason = "ends in a word in lower case, so it may be a note";
     }
     if (!reason.empty()) return FormatLineAmbiguity(row.line_number, reason);
   }
@@ -400,7 +405,9 @@ Result<MemberList> ParseMemberList(std::string bytes, const MemberListOptions& o
   CODEDLM_ASSIGN_OR_RETURN(list.members, ReadMembers(table));
   list.ambiguities = {FindColumnAmbiguity(table, list.members),
                       ranges.empty() ? FindLineAmbiguity(table, list.members, requested) : "",
-                      ranges.empty() ? FindGapAmbiguity(table) : "", layout_ambiguity};
+                      ranges.empty() ? FindGapAmbiguity(table) : "",
+                      ranges.empty() ? FindNoteAmbiguity(table, list.members) : "",
+                      layout_ambiguity};
   std::erase(list.ambiguities, "");
   return list;
 }

@@ -31,10 +31,7 @@ Status CheckFormatMembers(const Json& value) {
   return {};
 }
 
-// Returns nullptr for an answer in plain text. The result lives as long as `reader`.
-Result<const schema::Schema*> ReadResponseSchema(ParameterReader& reader) {
-  static const schema::Schema kAnyObject = schema::Schema::parse(kObjectSchema);
-  const Json& value = reader.ReadValue("response_format");
+Status CheckResponseFormat(const Json& value) {
   const Json& type = GetMember(value, "type");
   const bool has_schema = !GetMember(value, "schema").is_null();
   const bool has_nested_schema = !GetMember(value, "json_schema").empty();
@@ -46,11 +43,19 @@ Result<const schema::Schema*> ReadResponseSchema(ParameterReader& reader) {
     return MakeParameterError("response_format",
                               "an object whose type is text, json_object or json_schema", value);
   }
-  CODEDLM_RETURN_IF_ERROR(CheckFormatMembers(value));
+  return CheckFormatMembers(value);
+}
+
+// Returns nullptr for an answer in plain text. The result lives as long as `reader`.
+Result<const schema::Schema*> ReadResponseSchema(ParameterReader& reader) {
+  static const schema::Schema kAnyObject = schema::Schema::parse(kObjectSchema);
+  const Json& value = reader.ReadValue("response_format");
+  CODEDLM_RETURN_IF_ERROR(CheckResponseFormat(value));
+  const Json& type = GetMember(value, "type");
   if (value.is_null() || type == "text") return nullptr;
   const Json& format = reader.ReadExactValue("response_format");
-  if (has_schema) return &format["schema"];
-  if (type == "json_object" && !has_nested_schema) return &kAnyObject;
+  if (!GetMember(value, "schema").is_null()) return &format["schema"];
+  if (type == "json_object" && GetMember(value, "json_schema").empty()) return &kAnyObject;
   const Json& schema = GetMember(GetMember(format, "json_schema"), "schema");
   if (schema.is_null())
     return MakeParameterError("response_format.json_schema.schema", "is required");
