@@ -31,6 +31,8 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 - [wavefront-accuracy](wavefront-accuracy.md): activation steps that are known before the whole row is
 - [self-check](self-check.md): a flipped bit in a coordinator's code
 - [audit](audit.md): two replays of every answer, and whom a wrong one blames
+- [withheld-answers](withheld-answers.md): an answer that waits for its audit is active
+- [text-bundle-version-4](text-bundle-version-4.md): new rules for tokens and answers, beside stored models
 - [model-memory](model-memory.md): keeping embeddings and source matrices out of memory
 - [text](text.md): tokenizers and chat templates
 
@@ -77,6 +79,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [cache-admission](cache-admission.md): dividing memory between three owners
 - [end-user-caches](end-user-caches.md): separating the people who share one API key
 - [cache-failover](cache-failover.md): rebuilds and failover under 25 long sessions
+- [cache-epochs](cache-epochs.md): ending the trust in a faulty coordinator's cache data
 - [recomputed-session](recomputed-session.md): the cause of a 24 s token gap
 
 ## The store and scheduling
@@ -139,6 +142,8 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [merged-lanes-check](merged-lanes-check.md): An independent check of merged lanes, the narrow cache and the TLS records
 - [independent-tests](independent-tests.md): what the testers before version 0.4.0 tried, and what nobody has run
 - [documents](documents.md): attachments, and the cooperative's library
+- [one-document-reader](one-document-reader.md): one reader for PDF and DOCX files, which marks what it cannot read
+- [docx-reader](docx-reader.md): the DOCX constructs that are read, and those that are marked
 - [field-tests](field-tests.md): independent tests of attrition and continuations
 - [comparable-runs](comparable-runs.md): stalls per second, rooflines, and long sessions on few layers
 - [real-boards](real-boards.md): frequency, memory, ports, and the cost of each step on ARM

@@ -387,14 +387,15 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 
 ## Clients, the proxy and the pages
 
-- [calculation-notes-freeze-page](calculation-notes-freeze-page.md): A long unit froze the chat page, and two correct equations got a note
-- [restarted-peer-refuses-continuation](restarted-peer-refuses-continuation.md): For up to 0.5 s after a restart, a peer's coordinator answers a valid continuation with 403
+- [admin-proxy-forgets-peers](admin-proxy-forgets-peers.md): A coordinator that restarted without its store erased the proxy's peers
 - [ask-alters-question](ask-alters-question.md): `ask` changed a question that starts and ends with a bracket
 - [ask-ignores-write-error](ask-ignores-write-error.md): `ask` reported a cut output as complete
 - [ask-interrupt-leaves-request-running](ask-interrupt-leaves-request-running.md): Ctrl-C before the acknowledgement left the request of `ask` running
 - [ask-submits-after-interrupt](ask-submits-after-interrupt.md): After Ctrl-C, `ask` submitted again a question that had only got 429
 - [ask-truncates-question-at-read-error](ask-truncates-question-at-read-error.md): `ask` sent half of a question after a read error
 - [ask-url-does-not-retry](ask-url-does-not-retry.md): `ask` with one URL gave up at once while that coordinator restarted
+- [calculation-notes-freeze-page](calculation-notes-freeze-page.md): A long unit froze the chat page, and two correct equations got a note
+- [chat-breaks-after-refusal](chat-breaks-after-refusal.md): One refusal broke an Open WebUI chat for good
 - [chat-storage-full](chat-storage-full.md): A full browser storage blocked the sign-in, and a reload discarded unsaved turns
 - [chat-table-shifts-columns](chat-table-shifts-columns.md): A number in a table stood under the wrong header
 - [continue-breaks-character](continue-breaks-character.md): Continue corrupted a character that the token limit had cut
@@ -403,30 +404,40 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [dark-peer-with-other-model-listed](dark-peer-with-other-model-listed.md): A peer with another model was listed for clients while it was unreachable
 - [empty-option-takes-question-word](empty-option-takes-question-word.md): `ask --system=` took the question's first word as its value
 - [environment-overrides-directory](environment-overrides-directory.md): A variable sent a command to another station than its `--directory`
+- [home-404-ends-stream-of-peer](home-404-ends-stream-of-peer.md): The home station's 404 ended a stream that a peer had acknowledged
 - [http10-stream-ends-cleanly](http10-stream-ends-cleanly.md): A broken stream looked complete over HTTP/1.0
 - [key-output-error-ignored](key-output-error-ignored.md): The key commands succeeded although no key was written
+- [library-upload-waits-for-dead-coordinator](library-upload-waits-for-dead-coordinator.md): `library add` waited for a revision that only a dead coordinator had
 - [markdown-drops-operator-after-unit](markdown-drops-operator-after-unit.md): The chat page removed a multiplication sign after a unit
 - [markdown-drops-signs](markdown-drops-signs.md): The chat page removed signs and operators
 - [mixed-pipes-shift-table-columns](mixed-pipes-shift-table-columns.md): A row whose outer pipes differed from the table's was shifted
 - [node-id-reinterpreted](node-id-reinterpreted.md): `--device 010` named device 8, and an empty id named device 0
+- [paused-home-fails-batch-lines](paused-home-fails-batch-lines.md): A paused station with a busy peer failed a batch's lines for good
 - [proxy-descriptor-crash](proxy-descriptor-crash.md): The proxy aborted when it ran out of descriptors
+- [proxy-joins-two-answers](proxy-joins-two-answers.md): A repeated POST through the proxy could continue another station's answer
 - [proxy-memory-without-key](proxy-memory-without-key.md): Requests without a valid key made the proxy allocate gigabytes
+- [proxy-probes-reload-trust-store](proxy-probes-reload-trust-store.md): Over HTTPS, the proxy's own probes cancelled healthy calls
 - [proxy-retries-without-end](proxy-retries-without-end.md): The proxy and `ask` never gave up after a power strip failed
 - [proxy-retry-time-includes-service](proxy-retry-time-includes-service.md): The proxy counted a call's time in service as retry time
+- [proxy-skips-retry-for-token-counts](proxy-skips-retry-for-token-counts.md): The proxy did not retry token counts and the list of models
 - [proxy-stays-at-peer](proxy-stays-at-peer.md): The proxy kept sending questions to a peer after its own station had returned
 - [proxy-stuck-on-expired-certificate](proxy-stuck-on-expired-certificate.md): One expired certificate stopped the proxy and the commands
 - [proxy-thread-exception-ends-process](proxy-thread-exception-ends-process.md): The proxy exited when a call could not get a thread or memory
 - [proxy-trace-crash](proxy-trace-crash.md): One TRACE request ended the proxy
 - [proxy-trailing-slash-loses-failover](proxy-trailing-slash-loses-failover.md): A final slash in the path turned off the proxy's failover
+- [proxy-upload-times-out](proxy-upload-times-out.md): An upload that took over 5 s never passed the proxy
 - [proxy-waits-on-dead-connection](proxy-waits-on-dead-connection.md): The proxy waited for ever on a connection that had died silently
 - [renewal-fails-during-election](renewal-fails-during-election.md): `cooperative renew` failed when a coordinator lacked the store for a moment
 - [replay-rounds-seed](replay-rounds-seed.md): The manual's replay command gave other tokens for a large seed
+- [restarted-peer-refuses-continuation](restarted-peer-refuses-continuation.md): A restarted peer refused a valid continuation
 - [retry-timeout-ignored](retry-timeout-ignored.md): The proxy and `ask` retried for ever when each 503 was slow
 - [revoked-key-freezes-peer-list](revoked-key-freezes-peer-list.md): A client whose key was revoked kept its list of peers for ever
 - [stale-tab-overwrites-answer](stale-tab-overwrites-answer.md): A frozen tab overwrote a finished answer with its first characters
 - [stop-during-outage-sends-no-cancel](stop-during-outage-sends-no-cancel.md): Stop during an outage never cancelled the request
+- [streamed-response-lacks-format](streamed-response-lacks-format.md): LangChain could not parse a streamed Response
 - [submission-applies-last-event-id](submission-applies-last-event-id.md): A new submission applied `Last-Event-ID` to its new answer
-- [library-upload-waits-for-dead-coordinator](library-upload-waits-for-dead-coordinator.md): `library add` waited for a revision that only a dead coordinator had
+- [waiting-responses-stream-has-no-events](waiting-responses-stream-has-no-events.md): A waiting Responses or Messages stream got only comments
+- [webui-tools-override-setting](webui-tools-override-setting.md): The station switched Open WebUI's built-in tools back on
 
 ## Memory damage and evidence
 
@@ -491,6 +502,143 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [stalled-requests-refuse-queue](stalled-requests-refuse-queue.md): Two stalled requests got the whole queue refused
 - [takeover-waits-for-prompts](takeover-waits-for-prompts.md): An answer that moved without its open block waited for two passes of prompts
 - [tie-blocks-reencoding](tie-blocks-reencoding.md): A coordinator without the store blocked a re-encoding
+
+## Authority was checked once, against a stale copy
+
+- [accept-loss-hangs-after-key-change](accept-loss-hangs-after-key-change.md): `store accept-loss` hung if the loss included a key change
+- [failed-spec-copy-keeps-replaced-key](failed-spec-copy-keeps-replaced-key.md): A coordinator whose card was full during a key change kept the replaced key in its copy
+- [footer-gets-key](footer-gets-key.md): A note or signature below a member list got a key
+- [install-node-keeps-former-station-files](install-node-keeps-former-station-files.md): `codedlm-install-node` kept a former station's files
+- [lagging-replica-commits-replaced-key](lagging-replica-commits-replaced-key.md): A lagging coordinator committed a write of the replaced administrator's key
+- [open-call-reaches-removed-peer](open-call-reaches-removed-peer.md): The proxy sent open calls to a peer whose removal it had learned
+- [page-sends-new-key-to-removed-station](page-sends-new-key-to-removed-station.md): The chat page sent a member's new key to a removed station
+- [replaced-key-accepts-loss](replaced-key-accepts-loss.md): A replaced administrator's key could accept a loss
+- [reused-name-lists-removed-station](reused-name-lists-removed-station.md): A station referred its clients to a removed station whose name was reused
+- [rollback-revives-key-file](rollback-revives-key-file.md): A rollback made the key of `api_key_file` valid again
+- [sign-out-keeps-receipts](sign-out-keeps-receipts.md): Signing out left every question and answer in the browser
+- [storeless-coordinator-serves-revoked-key](storeless-coordinator-serves-revoked-key.md): A coordinator without the store served finished answers to revoked keys
+- [tampered-device-rolls-back-updates](tampered-device-rolls-back-updates.md): One tampered device could roll back every update
+- [unwritten-key-stays-valid](unwritten-key-stays-valid.md): `key create` onto a full disk left a valid key that nobody had
+
+## Members of requests and checkpoints were ignored
+
+- [adapter-end-token-overridden](adapter-end-token-overridden.md): A base model's leftover file overrode an adapter's end token
+- [adapter-merged-into-any-base](adapter-merged-into-any-base.md): An adapter is merged into another base, or twice
+- [adapter-with-new-tokens-refused](adapter-with-new-tokens-refused.md): An adapter with added tokens and `modules_to_save` was refused
+- [added-token-id-overwrites-vocabulary](added-token-id-overwrites-vocabulary.md): Added tokens overwrote ordinary ones
+- [added-token-text-corrupted](added-token-text-corrupted.md): Added tokens with Latin letters were corrupted
+- [batch-result-spans-lines](batch-result-spans-lines.md): A batch of Messages wrote an output file that was not JSONL
+- [config-decoding-settings-ignored](config-decoding-settings-ignored.md): Decoding settings in `config.json` were ignored
+- [foreign-call-delivered-as-content](foreign-call-delivered-as-content.md): A call in another family's form was delivered as content
+- [inaccurate-weights-only-warn](inaccurate-weights-only-warn.md): An inaccurate 4-bit or 5-bit import only warned
+- [ministral-call-delivered-as-content](ministral-call-delivered-as-content.md): Ministral 3's own call format was delivered as content
+- [mistral3-with-mistral-text-refused](mistral3-with-mistral-text-refused.md): A `mistral3` checkpoint with a `mistral` text model was refused
+- [nested-end-token-ignored](nested-end-token-ignored.md): The end tokens in `text_config` were ignored
+- [non-strict-call-breaks-schema](non-strict-call-breaks-schema.md): A call that broke its function's schema was delivered
+- [normalized-added-token-shifts-ids](normalized-added-token-shifts-ids.md): Normalized added tokens gave other ids
+- [outline-drops-descriptions](outline-drops-descriptions.md): Descriptions and rules of a schema never reached the model
+- [pytorch-copy-compared-by-samples](pytorch-copy-compared-by-samples.md): A `.bin` file was compared on 4 KiB of each matrix
+- [quoted-tag-ends-reasoning](quoted-tag-ends-reasoning.md): Ordinary tokens that spelled `</think>` ended the reasoning
+- [reasoning-returns-as-user-turn](reasoning-returns-as-user-turn.md): The model's reasoning returned to it as the user's words
+- [responses-drops-message-members](responses-drops-message-members.md): Members of a message were dropped without an error
+- [rope-scaling-discards-theta](rope-scaling-discards-theta.md): `rope_scaling` replaced `rope_theta` with 10,000
+- [split-pattern-dialect-changes-ids](split-pattern-dialect-changes-ids.md): Split patterns were read as PCRE2
+- [template-output-differs-from-jinja](template-output-differs-from-jinja.md): Some template constructs silently differed from Jinja2
+- [template-token-variable-empty](template-token-variable-empty.md): A template's `eot_token` rendered as nothing
+- [think-block-is-content](think-block-is-content.md): Ministral's `[THINK]` block was content
+- [thousands-separator-shortens-option](thousands-separator-shortens-option.md): A point as the thousands separator divided an option by 1,000
+- [tied-head-only-checkpoint-refused](tied-head-only-checkpoint-refused.md): A tied matrix that was stored as `lm_head.weight` was refused
+- [tool-runner-gets-400](tool-runner-gets-400.md): The Anthropic SDK's tool runner could not make its first call
+- [unknown-settings-ignored](unknown-settings-ignored.md): An import ignored the keys that it did not know
+- [unset-clock-dates-prompt](unset-clock-dates-prompt.md): A template told the model that the year was 1970
+
+## An answer that awaited its audit was in no list
+
+- [audit-backlog-refuses-other-user](audit-backlog-refuses-other-user.md): One user's required audits got another user's question refused
+- [audit-waits-for-quarantined-auditor](audit-waits-for-quarantined-auditor.md): An audit stayed pending after its last missing auditor was put in quarantine
+- [cancelled-batch-keeps-running](cancelled-batch-keeps-running.md): A cancelled batch's requests kept running
+- [idle-audit-restarts-without-resident-cache](idle-audit-restarts-without-resident-cache.md): Without a resident cache, each request restarted an idle-time audit
+- [model-change-refuses-required-audit](model-change-refuses-required-audit.md): A model change refused the answers that required an audit
+- [replay-logits-exceed-memory](replay-logits-exceed-memory.md): The logits of an audit were outside the memory plan
+- [replay-reserves-max-tokens](replay-reserves-max-tokens.md): Required audits were refused or delayed for the size of `max_tokens`
+- [revocation-spares-withheld-answer](revocation-spares-withheld-answer.md): A revoked key received an answer that was waiting for its audit
+- [station-drain-ignores-withheld-answers](station-drain-ignores-withheld-answers.md): A station's drain did not wait for required audits
+
+## One request or one disk had no bound
+
+- [batch-list-stalls-coordinator](batch-list-stalls-coordinator.md): One list of batches stalled the control loop
+- [blocks-evict-each-other](blocks-evict-each-other.md): Blocks of one session evicted each other in a circle
+- [data-directory-outside-sandbox](data-directory-outside-sandbox.md): An update moved the devices' data to a directory that their unit cannot write
+- [full-card-hangs-update](full-card-hangs-update.md): One device with a full card made `station update` run forever
+- [late-checks-have-no-bound](late-checks-have-no-bound.md): Checks of late shares had no memory bound
+- [library-fills-store-disks](library-fills-store-disks.md): One `library add` filled all coordinators' disks for good
+- [padded-upload-blocks-writes](padded-upload-blocks-writes.md): One upload blocked all writes of a coordinator for two minutes
+- [read-only-card-stops-board](read-only-card-stops-board.md): A board with a read-only card never started its device again
+- [system-prompt-job-blocks-owner](system-prompt-job-blocks-owner.md): The system prompt's job blocked a question and all background work
+- [tokenize-pieces-exhausts-memory](tokenize-pieces-exhausts-memory.md): One call of /tokenize took 800 MB
+- [upgraded-batch-blocks-all-batches](upgraded-batch-blocks-all-batches.md): A batch that 0.5.0 had accepted stopped all batches after an upgrade
+- [upload-churn-refuses-everyone](upload-churn-refuses-everyone.md): One user's uploads and deletions filled the store
+
+## Changes were confirmed before they were durable
+
+- [batch-mixes-models](batch-mixes-models.md): One batch's output mixed two models
+- [blocked-tab-overwrites-turns](blocked-tab-overwrites-turns.md): A blocked window deleted the turns that another had saved
+- [board-boot-erases-disk-cache](board-boot-erases-disk-cache.md): Every boot of a board deleted its own disk cache
+- [full-disk-blocks-library-changes](full-disk-blocks-library-changes.md): One coordinator's full disk kept a corrected document from its station
+- [index-bit-flip-hides-document](index-bit-flip-hides-document.md): One flipped bit in the search index hid a document
+- [late-accept-loss-accepts-second-loss](late-accept-loss-accepts-second-loss.md): A late `store accept-loss` accepted a loss that the operator had not seen
+- [moved-data-directories-lose-library](moved-data-directories-lose-library.md): A rolling change of `data_directory` did not wait for the library
+- [other-files-fail-batch](other-files-fail-batch.md): Other users' files failed an acknowledged batch
+- [proxy-counts-as-delivery](proxy-counts-as-delivery.md): An answer that only the proxy had received counted as read
+- [removal-on-one-coordinator](removal-on-one-coordinator.md): A confirmed removal from the library was undone by the loss of one coordinator
+- [removed-words-stay-on-disk](removed-words-stay-on-disk.md): `library remove` left the document's words in the index file
+- [replaced-dose-served-after-add](replaced-dose-served-after-add.md): Two coordinators served a replaced dose after `library add` had succeeded
+- [upgrade-deletes-unread-answer](upgrade-deletes-unread-answer.md): An answer from before an upgrade was deleted unread
+
+## Cache data and verdicts outlived a faulty coordinator
+
+- [busy-station-never-audits](busy-station-never-audits.md): A station that was never idle never audited
+- [correction-streams-wrong-answer](correction-streams-wrong-answer.md): The correction of a failed audit streamed a wrong answer
+- [default-audit-streams-wrong-tokens](default-audit-streams-wrong-tokens.md): The default audit flags a wrong answer only after it was streamed
+- [faulty-peer-fails-corrections](faulty-peer-fails-corrections.md): The corrections of a peer's wrong answer went back to that peer
+- [late-delivery-hides-failed-audit](late-delivery-hides-failed-audit.md): Closing a keep-alive connection marked a failed audit as read
+- [manual-replacement-blames-new-host](manual-replacement-blames-new-host.md): A manually replaced coordinator was blamed for its predecessor's answer
+- [miscomputed-block-evidence-fails](miscomputed-block-evidence-fails.md): Evidence about a miscomputed block failed its offline check
+- [owner-crash-skips-audit](owner-crash-skips-audit.md): An answer lost its audit because its owners had crashed
+- [partial-frame-excludes-honest-device](partial-frame-excludes-honest-device.md): A bit flip in a partly received frame could exclude an honest device
+- [quarantine-leaves-wrong-system-prompt](quarantine-leaves-wrong-system-prompt.md): A wrong system prompt from a quarantine survived the release
+- [recomputed-continuation-passes-audit](recomputed-continuation-passes-audit.md): A continued answer passed its audit although the client had other tokens
+- [replaced-board-blocks-blame-successor](replaced-board-blocks-blame-successor.md): A replaced coordinator's wrong blocks got its successor blamed
+- [starting-coordinator-trusts-quarantine](starting-coordinator-trusts-quarantine.md): A starting coordinator took cache data from one in quarantine
+- [tokenizer-has-no-memory-check](tokenizer-has-no-memory-check.md): The tokenizer and the chat template had no memory check
+- [verify-accepts-edited-export](verify-accepts-edited-export.md): `codedlm verify` accepted an export with an edited seed, length or error
+
+## Document readers dropped what they did not know
+
+- [docx-deleted-footnote-served](docx-deleted-footnote-served.md): A deleted DOCX footnote reached the model
+- [docx-equation-loses-parentheses](docx-equation-loses-parentheses.md): A DOCX equation lost its parentheses
+- [docx-form-fields-dropped](docx-form-fields-dropped.md): The choices of a DOCX form were dropped
+- [docx-merged-and-nested-cells](docx-merged-and-nested-cells.md): Merged and nested DOCX cells lost or moved values
+- [docx-paragraph-gains-minus](docx-paragraph-gains-minus.md): A DOCX paragraph gained a minus sign, and steps lost their numbers
+- [docx-scripts-join-numbers](docx-scripts-join-numbers.md): Raised and lowered DOCX text joined its neighbors
+- [docx-styles-change-values](docx-styles-change-values.md): Formats from a DOCX style were lost
+- [docx-text-box-joins-number](docx-text-box-joins-number.md): A DOCX text box joined the number before its anchor
+- [library-collapses-text-table](library-collapses-text-table.md): `library add` collapsed the spaces of a text table
+- [library-csv-wrong-header](library-csv-wrong-header.md): Passages of a table had a wrong header, or none
+- [library-passage-loses-strike-mark](library-passage-loses-strike-mark.md): A passage that started inside struck-out text had no mark
+- [library-serves-cropped-text](library-serves-cropped-text.md): `library add` served text that was cropped from a page
+- [library-sideways-table](library-sideways-table.md): `library add` lost the rows and exponents of sideways text
+- [nutrient-letters-not-searched](nutrient-letters-not-searched.md): N, S and the D of 2,4-D were never searched
+- [page-pdf-form-values](page-pdf-form-values.md): The chat page gave a form's export value, and dropped typed text
+- [page-reads-hidden-layer](page-reads-hidden-layer.md): The chat page read a PDF layer that was switched off
+- [pdf-adjacent-cells-merge](pdf-adjacent-cells-merge.md): Two neighboring cells of a PDF became one number
+- [pdf-cell-of-several-lines](pdf-cell-of-several-lines.md): A PDF cell of several lines split its row
+- [pdf-damaged-page-cut-silently](pdf-damaged-page-cut-silently.md): A damaged PDF page was cut short without a message
+- [pdf-empty-cells-shift-unmarked](pdf-empty-cells-shift-unmarked.md): Values of a PDF table moved to other columns without a mark
+- [pdf-font-text-dropped](pdf-font-text-dropped.md): Text in a font with a predefined CMap was dropped
+- [pdf-footnote-number-joins-value](pdf-footnote-number-joins-value.md): A note's raised mark joined the value after it
+- [pdf-struck-out-text](pdf-struck-out-text.md): Struck-out text and pictures of a PDF had no mark
+- [windows-1252-leaders-refused](windows-1252-leaders-refused.md): The chat page refused a Windows-1252 file with a row of ellipses
 
 ## Tests that were wrong
 

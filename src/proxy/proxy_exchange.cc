@@ -120,6 +120,16 @@ void ProxyExchange::ForwardRequest(net::HttpRequest request) {
   if (request.method == "POST" && request.path == "/v1/keys")
     request.headers.try_emplace(api::kKeyNonceHeader, client::DrawIdempotencyKey());
   client::FailoverOptions options = MakeFailoverOptions(request);
+  const std::string_view last_event_id = net::GetHeader(request.headers, "last-event-id");
+  if (IsSubmission(request) && !last_event_id.empty() && last_event_id != "0" &&
+      !options.list_peers().empty()) {
+    return loop_.PostTask([this] {
+      responder_->SendResponse(api::MakeErrorResponse(
+          {400, "invalid_request",
+           "an Idempotency-Key can name another answer at each station; send Last-Event-ID with "
+           "GET /v1/requests/ID/stream"}));
+    });
+  }
   client::FailoverCall call(client_, std::move(request), std::move(options));
   Result<net::HttpResponse> result = call.FetchResponse();
   net::HttpResponse response = result.IsOk()

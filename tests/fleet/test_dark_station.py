@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import openai
 import pytest
 
-from api_support import call_api, compute_reference_tokens, start_proxy
+from api_support import call_api, collect_stream, compute_reference_tokens, start_proxy
 from cooperative_support import (
     connect_member,
     cut_power,
@@ -104,6 +104,24 @@ def test_proxy_continues_an_answer_and_both_copies_agree(cooperative, tiny_model
     home = connect_member(north, key)
     wait_until(lambda: home.fetch_json(path)["state"] == "completed", "the home copy is complete")
     assert home.fetch_json(path)["token_ids"] == expected
+
+
+def test_proxy_never_joins_two_answers_of_one_idempotency_key(cooperative):
+    north, south, key = cooperative
+    body = BODY | {"model": "any", "max_tokens": 8, "stream": True}
+    headers = {"Idempotency-Key": "both"}
+    request_ids = []
+    for station in (north, south):  # As if north's acknowledgement had been lost.
+        member = connect_member(station, key)
+        with member.send_request("POST", "/v1/chat/completions", body, headers) as response:
+            request_ids.append(collect_stream(response).request_id)
+    assert request_ids[0] != request_ids[1]
+    with (
+        start_proxy(connect_member(north, key)) as client,
+        pytest.raises(openai.BadRequestError, match="GET /v1/requests/ID/stream"),
+    ):
+        options = {"headers": headers | {"Last-Event-ID": "4"}}
+        client.post("/chat/completions", body=body, cast_to=str, options=options)
 
 
 def test_late_answer_of_a_peer_does_not_make_the_proxy_leave_its_returned_station(cooperative):

@@ -320,6 +320,15 @@ def test_each_construct_arrives_or_is_marked(chat_page, tmp_path):
     assert '"14"' in readings["small-digit.docx"].notices[0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reader does no layout")
+def test_line_that_a_fixed_row_height_hides_is_marked(chat_page, tmp_path):
+    row_height = "<w:trPr><w:trHeight w:val='240' w:hRule='exact'/></w:trPr>"
+    lines = make_paragraph(make_run("2 L")) + make_paragraph(make_run("9 L"))
+    content = make_package(make_table([[row_height, "Dose", make_cell(lines)]]))
+    reading = read_with_both(chat_page, tmp_path, {"clipped.docx": content})["clipped.docx"]
+    assert "9 L" not in reading.pages[0] or reading.notices
+
+
 def test_generated_documents_arrive_whole(chat_page, tmp_path):
     documents = {f"seed-{seed}.docx": generate_document(seed) for seed in SEEDS}
     contents = {name: content for name, (content, _) in documents.items()}
