@@ -101,8 +101,8 @@ client::FailoverOptions ProxyExchange::MakeFailoverOptions(const net::HttpReques
   if (!waits_for_station && options_.peer_name.empty()) return options;
   options.list_peers = [this, api_key = std::string(api::GetBearerToken(request))] {
     std::vector<client::PeerStation> peers = options_.select_peers(api_key);
-    std::ranges::stable_partition(
-        peers, [this](const auto& peer) { return peer.name == options_.peer_name; });
+    std::stable_partition(peers.begin(), peers.end(),
+                          [this](const auto& peer) { return peer.name == options_.peer_name; });
     return peers;
   };
   const bool has_serving_peer =
