@@ -288,6 +288,26 @@ TEST_F(OwnerCrashTest, KnownIssueCrashesThatContinueWithoutARequestRefuseIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, RequestState::kRefused), "state");
 }
 
+TEST_F(OwnerCrashTest, BackgroundRequestIsIsolatedOnlyAfterTheForegroundRequests) {
+  StartStation(1);
+  GetGenerator(0).is_prefilling = true;
+  RequestSpec background_spec = MakeSpec(1500);
+  background_spec.is_background = true;
+  const std::string background_id = SubmitRequest(0, background_spec);
+  SubmitRequests(1, 1500, other_requests_);
+  for (uint32_t count = 0; count < kIsolationCrashCount; ++count) {
+    ASSERT_TRUE(RunUntil([&] { return CountJobs()[0] == 2; }));
+    CrashReplica(0);
+    RunFor(2.01);
+    // An engine pauses a background job while any owner has a foreground one.
+    GetGenerator(0).blocked_request_ids = {background_id};
+  }
+  RunFor(3);
+  ExpectOutcomes({});
+  GetGenerator(0).blocked_request_ids.clear();
+  ExpectFullAnswer(OpenStream(0, background_id), background_spec);
+}
+
 TEST_F(OwnerCrashTest, TwoFailingCoordinatorsRefuseNoRequestAndKeepNoneQueued) {
   restart_delay_ = std::chrono::seconds(1);
   StartStation();

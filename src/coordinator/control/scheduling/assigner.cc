@@ -84,11 +84,7 @@ void Assigner::CommitDecisions(bool may_balance) {
     if (HasRoom(transaction)) WriteOutcome(outcome, transaction);
   }
   std::vector<PlannedAssignment> plans = PlanAssignments(input);
-  // A move could return a request to a board that keeps crashing.
-  const bool has_recent_crash = std::ranges::any_of(
-      input.state.GetUnfinishedRequests(),
-      [&](const auto& entry) { return !entry.second->run_record.crashes.crashes.empty(); });
-  if (may_balance && plans.empty() && !has_recent_crash) {
+  if (may_balance && plans.empty()) {
     if (const auto move = balancer_.PlanMove(input.state, input.views)) plans.push_back(*move);
   }
   for (const PlannedAssignment& plan : ListAssignments(input.state)) {

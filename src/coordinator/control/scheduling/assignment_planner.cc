@@ -48,10 +48,14 @@ class AssignmentPlanner {
   }
 
   void IsolateRequests() {
+    const bool has_foreground_request = HasForegroundRequest();
     PlannedAssignment* next = nullptr;
     for (PlannedAssignment& plan : plans_) {
       if (!NeedsIsolation(plan)) continue;
-      if (!plan.assignment.owner_id) {
+      // Its owner would pause it, so it would reserve that owner without ever being cleared.
+      if (has_foreground_request && plan.GetRequest().spec.is_background) {
+        SuspendRequest(plan, "it is a background request that needs isolation");
+      } else if (!plan.assignment.owner_id) {
         if (MayLeaveQueue(plan) && (!next || CountCrashes(plan) < CountCrashes(*next)))
           next = &plan;
       } else if (isolated_plan_ != nullptr) {
@@ -99,21 +103,19 @@ class AssignmentPlanner {
     for (PlannedAssignment& plan : plans_) {
       if (plan.assignment.owner_id == owner_id) plans.push_back(&plan);
     }
-    if (plans.empty()) return;
-    std::vector<uint32_t> candidates = ListCandidates(*plans.front(), owner_id);
     std::map<uint32_t, uint32_t> standby_counts;
-    for (const uint32_t id : candidates) standby_counts[id] = 0;
     for (PlannedAssignment* plan : plans) {
       std::optional<uint32_t>& standby_id = plan->assignment.standby_id;
-      if (standby_id && !standby_counts.contains(*standby_id)) standby_id.reset();
+      if (std::ranges::count(ListCandidates(*plan, owner_id), standby_id) == 0) standby_id.reset();
       if (standby_id) ++standby_counts[*standby_id];
     }
-    if (candidates.empty()) return;
     // The newest requests have the least cache state to send again, so they change first.
     std::reverse(plans.begin(), plans.end());
     std::stable_partition(plans.begin(), plans.end(),
                           [](const auto* plan) { return !plan->assignment.standby_id; });
     for (PlannedAssignment* plan : plans) {
+      const std::vector<uint32_t> candidates = ListCandidates(*plan, owner_id);
+      if (candidates.empty()) continue;
       const uint32_t best_id = *std::ranges::min_element(candidates, {}, [&](uint32_t id) {
         return std::pair(standby_counts[id], loads_.GetJobCount(id));
       });
@@ -182,6 +184,13 @@ class AssignmentPlanner {
   bool MayLeaveQueue(const PlannedAssignment& plan) const {
     return !AwaitsCrashReport(plan) && !MustYield(plan) && !AwaitsModel(plan) &&
            !plan.GetRequest().IsHeldByDrain(input_.state.GetMaintenance());
+  }
+
+  bool HasForegroundRequest() const {
+    return std::ranges::any_of(plans_, [this](const PlannedAssignment& plan) {
+      return !plan.GetRequest().spec.is_background &&
+             (plan.assignment.owner_id || MayLeaveQueue(plan));
+    });
   }
 
   // If the working owners are full, the request waits in the queue. On an owner that cannot run it,

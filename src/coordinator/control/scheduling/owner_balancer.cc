@@ -104,6 +104,7 @@ void OwnerBalancer::TrackRequests(const StationState& state, Duration elapsed) {
                                         : std::nullopt;
     }
     request.assignment = entry->assignment;
+    request.has_crashes = !entry->run_record.crashes.crashes.empty();
     requests[record.id] = request;
   }
   for (auto& [id, request] : requests)
@@ -152,6 +153,11 @@ bool OwnerBalancer::IsMovable(const std::string& request_id) const {
   return tracked != requests_.end() && tracked->second.cooldown == Duration::zero();
 }
 
+bool OwnerBalancer::IsRunningPrompt(const JobProgress& job) const {
+  const auto tracked = requests_.find(job.request_id);
+  return tracked == requests_.end() ? job.has_turn : tracked->second.token_count == 0;
+}
+
 int OwnerBalancer::GetDeficitLevel(uint32_t id) const {
   return static_cast<int>(owners_[id].max_token_deficit / kTokenDeficitStep);
 }
@@ -166,8 +172,10 @@ std::vector<OwnerBalancer::Imbalance> OwnerBalancer::ListImbalances(
     return (static_cast<double>(owners_[id].job_count) + added_count) * GetPassTimeRatio(id);
   };
   // Prompts lengthen the token gap to which a move adds, and their end could reverse it.
-  const bool has_prompts = std::ranges::any_of(views, [](const CoordinatorView& view) {
-    return view.IsReady() && !view.report.generator.prefilling_jobs.empty();
+  const bool has_prompts = std::ranges::any_of(views, [this](const CoordinatorView& view) {
+    return view.IsReady() &&
+           std::ranges::any_of(view.report.generator.prefilling_jobs,
+                               [this](const JobProgress& job) { return IsRunningPrompt(job); });
   });
   std::vector<Imbalance> imbalances;
   for (uint32_t source_id = 0; source_id < owners_.size(); ++source_id) {
@@ -204,6 +212,9 @@ std::optional<PlannedAssignment> OwnerBalancer::PlanMove(
     const StationState& state, std::span<const CoordinatorView> views) const {
   if (last_move_age_ < kMoveInterval) return std::nullopt;
   if (imbalance_age_ < kMinImbalanceAge) return std::nullopt;
+  // A move could return a request to a board that keeps crashing.
+  if (std::ranges::any_of(requests_, [](const auto& entry) { return entry.second.has_crashes; }))
+    return std::nullopt;
   const std::vector<PlannedAssignment> plans = ListAssignments(state);
   for (const Imbalance& imbalance : ListImbalances(views)) {
     if (auto move = PlanPairMove(imbalance, plans, views)) return move;

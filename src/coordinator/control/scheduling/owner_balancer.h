@@ -45,6 +45,7 @@ class OwnerBalancer {
     double token_deficit = 0;
     Duration cooldown{};  // Until it may move again.
     uint32_t move_count = 0;
+    bool has_crashes = false;
   };
   struct Owner {
     int64_t job_count = 0;  // Without those that run at peer stations.
@@ -66,6 +67,8 @@ class OwnerBalancer {
   void TrackReadiness(std::span<const CoordinatorView> views, Duration elapsed);
   void MeasureOwners(std::span<const CoordinatorView> views);
   bool IsMovable(const std::string& request_id) const;
+  // Whether `job` computes a prompt, and is neither paused nor the recomputation of an answer.
+  bool IsRunningPrompt(const JobProgress& job) const;
   bool CanTakeRequests(uint32_t id, const CoordinatorView& view) const;
   OwnerLoads MeasureLoad(uint32_t id, std::span<const PlannedAssignment> plans,
                          std::span<const CoordinatorView> views) const;

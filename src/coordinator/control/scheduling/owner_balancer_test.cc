@@ -142,13 +142,35 @@ TEST_F(OwnerBalancerTest, AnswersStayWhilePromptsAreComputed) {
   KillReplica(2);
   RunFor(3);
   StartAnswers(12, 20'000);
-  GetGenerator(0).status.prefilling_jobs = {{"prompt", 0, 500}};
+  GetGenerator(0).status.prefilling_jobs = {{"prompt", 0, 500, 0, /*has_turn=*/true}};
   StartReplica(2);
   RunFor(20);
   EXPECT_THAT(CountJobs(), ElementsAre(6, 6, 0));
   GetGenerator(0).status.prefilling_jobs = {};
   RunFor(20);
   EXPECT_THAT(CountJobs(), ElementsAre(4, 4, 4));
+}
+
+TEST_F(OwnerBalancerTest, RecomputationsAndPausedBackgroundRequestsDoNotStopTheMoves) {
+  StartStation();
+  KillReplica(2);
+  RunFor(3);
+  StartAnswers(12, 20'000);
+  const std::string recomputed_id = GetGenerator(0).started_ids.front();
+  RequestSpec background_spec = MakeSpec(10);
+  background_spec.is_background = true;
+  for (const uint32_t id : {0, 1}) GetGenerator(id).is_prefilling = true;
+  const std::string paused_id = SubmitRequest(0, background_spec);
+  OpenStream(0, paused_id);
+  for (const uint32_t id : {0, 1}) {
+    GetGenerator(id).blocked_request_ids = {paused_id};
+    GetGenerator(id).is_prefilling = false;
+  }
+  GetGenerator(0).status.prefilling_jobs = {{paused_id, 0, 3},
+                                            {recomputed_id, 0, 500, 0, /*has_turn=*/true}};
+  StartReplica(2);
+  RunFor(20);
+  EXPECT_EQ(CountJobs()[2], 4);
 }
 
 TEST_F(OwnerBalancerTest, EvenLoadsMoveNothing) {

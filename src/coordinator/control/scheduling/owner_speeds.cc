@@ -25,7 +25,8 @@ void OwnerSpeeds::AdvanceTime(std::span<const CoordinatorView> views, Duration e
     const GeneratorStatus& status = views[id].report.generator;
     Owner& owner = owners_[id];
     owner.pass_time = status.decode_pass_time;
-    const bool is_steady = views[id].IsReady() && status.prefilling_jobs.empty() &&
+    const bool is_steady = views[id].IsReady() &&
+                           std::ranges::none_of(status.prefilling_jobs, &JobProgress::has_turn) &&
                            owner.pass_time > Duration::zero() && owner.row_count > 0 &&
                            owner.row_count == status.running_job_count;
     owner.steady_time = is_steady ? owner.steady_time + elapsed : Duration::zero();
