@@ -60,7 +60,11 @@ void StandbySender::SendOpenPositions(const std::string& request_id, const Cache
       stream.open_count >= sequence.GetOpenCount() || !peers_.CanSend(stream.standby)) {
     return;
   }
-  if (are_commits_delayed_ && stream.open_count == 0 && stream.has_sent_positions) return;
+  const auto committed = committed_block_indexes_.find(request_id);
+  if (committed != committed_block_indexes_.end() && committed->second < blocks.size() &&
+      stream.open_count == 0 && stream.has_sent_positions) {
+    return;
+  }
   stream.has_sent_positions = true;
   proto::CacheExchangeMessage message;
   proto::StandbyPositions& positions = *message.mutable_standby_positions();

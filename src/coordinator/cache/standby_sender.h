@@ -22,8 +22,10 @@ class StandbySender final : private CoordinatorObserver {
 
   // Tells the previous standby, if any, to drop the session.
   void SetStandby(const std::string& request_id, std::optional<uint32_t> standby);
-  // While commits are delayed, a standby keeps its open block, in which the committed tokens end.
-  void SetCommitsDelayed(bool is_delayed) { are_commits_delayed_ = is_delayed; }
+  // See LagState. A standby keeps its open block while the committed tokens end in it.
+  void SetCommittedBlockIndexes(std::map<std::string, uint32_t> indexes) {
+    committed_block_indexes_ = std::move(indexes);
+  }
   // `sequence` must not change during the call; it may be in a pass. Does nothing during a pause.
   void SendUpdates(const std::string& request_id, CachedSequence& sequence);
   bool IsPaused() const { return is_paused_; }
@@ -53,7 +55,7 @@ class StandbySender final : private CoordinatorObserver {
   CoordinatorLinks& peers_;
   std::function<void()> on_ready_;
   std::map<std::string, Stream> streams_;
-  bool are_commits_delayed_ = false;
+  std::map<std::string, uint32_t> committed_block_indexes_;
   bool is_paused_ = false;
   size_t burst_bytes_ = 0;  // Sent since the last pause.
   CallbackGuard guard_;

@@ -9,9 +9,6 @@ namespace {
 
 constexpr uint32_t kMaxCacheFailureCount = 3;
 constexpr size_t kMaxAnswerPassCount = 3;
-// A demoted owner starts no pass for this long. Its jobs are about to move, and its scarce CPU time
-// or link must carry the store's election and its streams.
-constexpr uint64_t kHandoverTicks = kPauseTicks - 5;
 
 uint32_t CountRows(const std::vector<SessionChunk>& chunks) {
   uint32_t row_count = 0;
@@ -104,11 +101,8 @@ void Engine::SetStandby(std::string request_id, std::optional<uint32_t> coordina
 void Engine::SetSlotRecords(std::vector<SlotRecord> records) { devices_.SetSlotRecords(records); }
 
 void Engine::SetLagState(LagState state) {
-  if (!std::exchange(is_demoted_, state.is_demoted) && is_demoted_) {
-    handover_end_tick_ = devices_.GetTick() + kHandoverTicks;
-    for (AnswerPipeline& answers : answers_) answers.pipeline.AbandonPass();
-  }
-  sessions_.SetCommitsDelayed(state.are_commits_delayed);
+  is_demoted_ = state.is_demoted;
+  sessions_.SetCommittedBlockIndexes(std::move(state.committed_block_indexes));
   devices_.SetStoreMissing(state.lacks_store);
 }
 
@@ -190,7 +184,6 @@ void Engine::StartPasses() {
   prompts_.DropUnusedPass();
   if (prompts_.IsIdle()) spreader_.EndPass();
   if (!CanCompute()) return merger_.Withdraw();
-  if (is_demoted_ && devices_.GetTick() < handover_end_tick_) return merger_.Withdraw();
 
   const std::vector<bool> is_runnable = sessions_.PrepareSessions();
   EngineSnapshot snapshot = MakeSnapshot();

@@ -166,7 +166,6 @@ class Engine final : public Generator, private DeviceObserver {
   uint64_t progress_tick_ = 0;  // When a pass was last running, or no session was admitted.
   bool is_pass_requested_ = false;
   bool is_demoted_ = false;
-  uint64_t handover_end_tick_ = 0;
   PeriodicTimer timer_;
   CallbackGuard guard_;
 };

@@ -174,18 +174,14 @@ TEST_F(EngineRoundsTest, StaysPausedWithoutJobsUntilAPassSucceeds) {
   EXPECT_EQ(status.counters.generated_tokens, 0);
 }
 
-TEST_F(EngineRoundsTest, DemotedOwnerStopsItsRoundsAndResumesIfItKeepsTheJob) {
+TEST_F(EngineRoundsTest, DemotedOwnerComputesUntilItsJobIsStopped) {
   StartStation();
   StartJob(0, "job", MakePrompt(1, 20), 30);
   WaitForTokens("job", 5);
   engines_[0]->engine.SetLagState({.is_demoted = true});
-  const size_t token_count = answers_["job"].size();
   scheduler_.RunFor(seconds(2));
-  EXPECT_EQ(answers_["job"].size(), token_count);
-  WaitUntil([&] {
-    EXPECT_THAT(engines_[0]->status.pause_reason, IsEmpty());
-    return answers_["job"].size() > token_count;
-  });
+  EXPECT_EQ(answers_["job"].size(), 30);
+  EXPECT_THAT(engines_[0]->status.pause_reason, IsEmpty());
   ExpectReferenceAnswers();
   EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
 }

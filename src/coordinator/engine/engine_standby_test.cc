@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "coordinator/engine/engine_fixture.h"
 
@@ -30,21 +29,34 @@ TEST_F(EngineStandbyTest, StandbyIsStaleUntilItsStateHasCrossedASlowLink) {
   EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
 }
 
-// The control loop reports delayed commits up to 0.2 s after the last committed token.
-TEST_F(EngineStandbyTest, KnownIssueFastAnswerReplacesTheOpenBlockBeforeCommitsCountAsDelayed) {
+TEST_F(EngineStandbyTest, FastAnswerReplacesTheOpenBlockOnlyAfterItsTokensAreCommitted) {
   StartStation();
   StartJob(0, "job", MakePrompt(1, model::kBlockPositions - 15), 200);
   engines_[0]->engine.SetStandby("job", 1);
+  engines_[0]->engine.SetLagState({.committed_block_indexes = {{"job", 0}}});
   WaitForTokens("job", 12);
   scheduler_.RunFor(std::chrono::milliseconds(200));
-  engines_[0]->engine.SetLagState({.are_commits_delayed = true});
+  ASSERT_GT(answers_["job"].size(), 17);
   engines_.erase(0);
   answers_["job"].resize(12);  // The committed tokens end in the first block.
   ResumeJob(1, "job");
   ExpectReferenceAnswers();
-  const uint64_t recomputed_count = SumCounter(&GeneratorCounters::recomputed_tokens);
-  EXPECT_LT(recomputed_count, model::kBlockPositions);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recomputed_count, 0), "recomputed_count");
+  EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
+}
+
+TEST_F(EngineStandbyTest, CommitReleasesTheNextOpenBlock) {
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, model::kBlockPositions - 15), 200);
+  engines_[0]->engine.SetStandby("job", 1);
+  engines_[0]->engine.SetLagState({.committed_block_indexes = {{"job", 0}}});
+  WaitForTokens("job", 50);
+  engines_[0]->engine.SetLagState({.committed_block_indexes = {{"job", 1}}});
+  WaitForTokens("job", 60);
+  engines_.erase(0);
+  answers_["job"].resize(50);
+  ResumeJob(1, "job");
+  ExpectReferenceAnswers();
+  EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
 }
 
 }  // namespace

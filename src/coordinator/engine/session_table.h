@@ -40,7 +40,10 @@ class SessionTable {
   void FinishSession(const Session& session);
   void SetStandby(const std::string& request_id, std::optional<uint32_t> standby);
   void UpdateStandbys();
-  void SetCommitsDelayed(bool is_delayed) { standby_sender_.SetCommitsDelayed(is_delayed); }
+  void SetCommittedBlockIndexes(std::map<std::string, uint32_t> indexes) {
+    standby_sender_.SetCommittedBlockIndexes(std::move(indexes));
+    UpdateStandbys();
+  }
   // `other_open_block_count` counts the open blocks that the engine holds outside this table.
   void HandleTick(uint32_t other_open_block_count);
 

@@ -168,8 +168,9 @@ struct LagState {
   bool operator==(const LagState&) const = default;
 
   bool is_demoted = false;  // It then computes no slices of other owners' prompts.
-  // The latest tokens may never be committed, so a takeover may start at an earlier position.
-  bool are_commits_delayed = false;
+  // By request id: the index of the cache block in which a takeover would start, because the job's
+  // later tokens are not committed yet. All tokens of a job that is not listed count as committed.
+  std::map<std::string, uint32_t> committed_block_indexes;
   bool lacks_store = false;  // It may have missed a change of the model or of k.
 };
 

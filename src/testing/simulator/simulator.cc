@@ -195,12 +195,8 @@ class Simulation {
     }
   }
 
-  // Devices that lie only in attention stall single requests, and an owner without them is ready.
   void CheckPauseReport(Duration stall_time) {
-    const bool is_attention_fault = std::ranges::any_of(scenario_.faults, [](const Fault& fault) {
-      return fault.kind == FaultKind::kLie && fault.config.lie.scope == LieScope::kAttention;
-    });
-    if (stall_time > kPauseReportTimeout && !is_pause_reported_ && !is_attention_fault)
+    if (stall_time > kPauseReportTimeout && !is_pause_reported_)
       checker_.ReportViolation("P4", "no request advances, and the station reports no pause");
   }
 

@@ -42,15 +42,12 @@ class SimulatorTest : public ::testing::Test {
       EXPECT_GT(result.counts[event], 0) << event;
   }
 
-  // Any change of the engine changes the order of a seed's events, so a known issue is sought in
-  // the seed's scenario under several orders.
-  void ExpectKnownViolation(uint64_t seed, std::string_view expected_text) const {
+  // Any change of the engine changes the order of a seed's events, so its scenario runs under
+  // several orders.
+  void RunEventOrders(uint64_t seed) const {
     Scenario scenario = GenerateScenario(seed);
-    for (int attempt = 0; attempt < 100; ++attempt, ++scenario.seed) {
-      if (simulator_.RunScenario(scenario).violation.find(expected_text) != std::string::npos)
-        return;
-    }
-    ADD_FAILURE() << "the scenario of seed " << seed << " no longer gives: " << expected_text;
+    for (uint64_t count = 0; count <= kSeedsPerProfile / 16; ++count, ++scenario.seed)
+      EXPECT_EQ(simulator_.RunScenario(scenario).violation, "") << seed << " as " << scenario.seed;
   }
 
   const Simulator simulator_;
@@ -224,10 +221,11 @@ TEST_F(SimulatorTest, CoordinatorWithoutTheStoreDoesNotBlockAReencoding) {
 }
 
 // An answer moves to coordinator 2 just after its link to the devices has failed. It waits for
-// their disks without a round, so nothing demotes its owner.
-TEST_F(SimulatorTest, KnownIssueWaitForDisksHidesTheBrokenLinkOfANewOwner) {
-  const std::string violation = simulator_.RunScenario(GenerateScenario(20'460'000'433)).violation;
-  EXPECT_THAT(violation, ::testing::ContainsRegex("^liveness .* waited 3[0-9]{3} ms for a token"));
+// their disks without a round.
+TEST_F(SimulatorTest, NewOwnerWithABrokenLinkIsDemotedWithoutARound) {
+  for (const uint64_t seed : {5'460'001'871ULL, 5'460'002'901ULL})
+    EXPECT_EQ(simulator_.RunScenario(GenerateScenario(seed)).violation, "") << seed;
+  RunEventOrders(20'460'000'433);
 }
 
 // The prompt's cached blocks evict each other, which must not extend its wait for them.
@@ -237,15 +235,22 @@ TEST_F(SimulatorTest, PromptRunsAlthoughItsBlocksNeverBecomeResidentTogether) {
 }
 
 // More than f devices lie so that some rounds succeed, but no answer advances.
-TEST_F(SimulatorTest, KnownIssueRepeatedRecomputationsAreNoPauseOfTheStation) {
-  for (const uint64_t seed : {460'003'691ULL, 20'460'004'424ULL})
-    ExpectKnownViolation(seed, "the station reports no pause");
+TEST_F(SimulatorTest, RepeatedRecomputationsAreAPauseOfTheStation) {
+  for (const uint64_t seed : {460'003'691ULL, 20'460'012'707ULL}) RunEventOrders(seed);
+}
+
+// After a power cut, the first recomputation of each request computes a few rows and stalls. Each
+// of them restarts the 10 s after which the station reports its pause.
+TEST_F(SimulatorTest, KnownIssueFirstRecomputationsDelayThePauseOfTheStation) {
+  Scenario scenario = GenerateScenario(20'460'004'424);
+  for (int attempt = 0; attempt < 100; ++attempt, ++scenario.seed) {
+    if (simulator_.RunScenario(scenario).violation.ends_with("reports no pause")) return;
+  }
+  ADD_FAILURE() << "the station reports its pause under each order of the events";
 }
 
 // Seven of nine devices are excluded, and coordinator 1 is in quarantine.
-TEST_F(SimulatorTest, KnownIssueQuarantineHidesThePauseOfTheStation) {
-  ExpectKnownViolation(40'460'001'982, "the station reports no pause");
-}
+TEST_F(SimulatorTest, QuarantineDoesNotHideThePauseOfTheStation) { RunEventOrders(40'460'001'982); }
 
 TEST_F(SimulatorTest, RemediationLosesNothingUnderAnyOtherFault) {
   std::vector<uint64_t> seeds(kSeedsPerProfile);

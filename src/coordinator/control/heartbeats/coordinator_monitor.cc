@@ -25,7 +25,7 @@ constexpr size_t kMaxQueuedBytes = 16 << 10;
 
 void LogDemotion(const Demotion& demotion, const DemotionInput& input) {
   if (!demotion.cause) return spdlog::info("the demotion has ended");
-  spdlog::info("{}", DescribeDemotion(demotion));
+  spdlog::info("{}", DescribeDemotion(demotion.cause));
   std::string text = FormatLagSample(input.own);
   for (const LagSample& peer : input.ready_peers) text += "; a peer: " + FormatLagSample(peer);
   spdlog::info("lag of this coordinator: {}", text);
@@ -91,6 +91,12 @@ bool ShouldTransferLeadership(std::span<const CoordinatorView> views, uint32_t o
          std::ranges::any_of(views, [](const CoordinatorView& view) {
            return view.report.state == CoordinatorState::kRecovering;
          });
+}
+
+bool HasOtherReadyAssigner(std::span<const CoordinatorView> views, uint32_t own_id) {
+  return std::ranges::any_of(views, [&](const CoordinatorView& view) {
+    return view.can_assign && view.IsReady() && &view != &views[own_id];
+  });
 }
 
 void ReadPlanningFields(const proto::Heartbeat& heartbeat, CoordinatorView& view) {
@@ -172,8 +178,33 @@ Status CoordinatorMonitor::CheckStreamsAllowed() const {
       !reason.empty()) {
     return MakeError(StatusCode::kUnavailable, "this coordinator takes no requests; {}", reason);
   }
-  if (!demotion_.ClosesStreams()) return {};
-  return {StatusCode::kUnavailable, DescribeDemotion(demotion_)};
+  if (!demotion_.stream_closure_cause) return {};
+  return {StatusCode::kUnavailable, DescribeDemotion(demotion_.stream_closure_cause)};
+}
+
+void CoordinatorMonitor::AddPeerSamples(DemotionInput& input) const {
+  bool has_ready_follower = false;
+  for (uint32_t id = 0; id < peers_.size(); ++id) {
+    const proto::Heartbeat& heartbeat = peers_[id].heartbeat;
+    if (id == options_.coordinator_id || !IsAlive(id) || !heartbeat.has_lag()) continue;
+    const CoordinatorReport report = MakeReport(heartbeat);
+    const bool serves_clients = heartbeat.store_error().empty() &&
+                                report.model_digest == options_.model_digest &&
+                                report.generator.impairment_reason != kDrainedReason &&
+                                !mirror_.GetState().IsQuarantined(id);
+    const bool is_ready = serves_clients && report.state == CoordinatorState::kReady;
+    has_ready_follower |= is_ready && !report.is_leader;
+    input.is_leader_suspect |= !is_ready && report.is_leader;
+    if (!serves_clients) continue;
+    LagSample& peer = (is_ready ? input.ready_peers : input.unready_peers)
+                          .emplace_back(DecodeLagSample(heartbeat.lag()));
+    // A peer that has just started, and ended an outage of the store, did not measure it.
+    if (views_[id].report.state <= CoordinatorState::kRecovering ||
+        input.time - peers_[id].state_time < kWorstSampleWindow) {
+      peer.replica_delay = std::max(peer.replica_delay, input.own.replica_delay);
+    }
+  }
+  input.is_leader_suspect |= !has_ready_follower;
 }
 
 void CoordinatorMonitor::ApplyDemotionRule() {
@@ -183,29 +214,17 @@ void CoordinatorMonitor::ApplyDemotionRule() {
       lag_meter_.MeasureLag(std::min(mirror_.GetConfirmationDelay(), time - listening_since_),
                             generator_status_.ping_delay);
   reported_lag_ = recent_worst;
-  DemotionInput input{.time = time, .own = current, .hears_majority = HearsMajority()};
-  bool has_ready_follower = false;
-  for (uint32_t id = 0; id < peers_.size(); ++id) {
-    const proto::Heartbeat& heartbeat = peers_[id].heartbeat;
-    if (id == options_.coordinator_id || !IsAlive(id) || !heartbeat.has_lag()) continue;
-    if (const CoordinatorReport report = MakeReport(heartbeat);
-        report.state == CoordinatorState::kReady && report.model_digest == options_.model_digest) {
-      LagSample& peer = input.ready_peers.emplace_back(DecodeLagSample(heartbeat.lag()));
-      // A peer that has just started, and ended an outage of the store, did not measure it.
-      if (!views_[id].IsReady() || time - peers_[id].state_time < kWorstSampleWindow)
-        peer.replica_delay = std::max(peer.replica_delay, current.replica_delay);
-      has_ready_follower |= !report.is_leader;
-    } else if (report.is_leader) {
-      input.is_leader_suspect = true;
-    }
-  }
-  input.is_leader_suspect |= !has_ready_follower;
-  if (std::exchange(ready_peer_count_, input.ready_peers.size()) > input.ready_peers.size())
-    takeover_end_time_ = time + kTakeoverTime;
-  input.has_recent_takeovers = time < takeover_end_time_;
+  DemotionInput input{.time = time,
+                      .own = current,
+                      .hears_majority = HearsMajority(),
+                      .is_superseded = IsSuperseded(options_.coordinator_id)};
+  input.own.has_running_jobs = generator_status_.running_job_count > 0;
+  AddPeerSamples(input);
   const Demotion previous = std::exchange(demotion_, UpdateDemotion(demotion_, input));
-  if (demotion_.is_starved && !previous.is_starved)
-    spdlog::info("the control loop stalls repeatedly, so this coordinator closes its streams");
+  if (demotion_.stream_closure_cause && !previous.stream_closure_cause) {
+    spdlog::info("this coordinator closes its streams: {}",
+                 DescribeDemotion(demotion_.stream_closure_cause));
+  }
   if (demotion_.cause != previous.cause) LogDemotion(demotion_, input);
 }
 
@@ -226,17 +245,19 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
   *heartbeat.mutable_generator() = EncodeGeneratorStatus(generator_status_);
   *heartbeat.mutable_lag() = EncodeLagSample(reported_lag_);
   // Damaged memory needs a new board, so a temporary demotion must not hide it.
-  if (generator_status_.impairment_reason.empty())
-    heartbeat.mutable_generator()->set_impairment_reason(DescribeDemotion(demotion_));
-  if (demotion_.ClosesStreams() && !heartbeat.store_error().empty())
-    heartbeat.mutable_store_error()->insert(0, DescribeDemotion(demotion_) + "; ");
-  if (mirror_.GetState().IsQuarantined(options_.coordinator_id))
-    heartbeat.mutable_generator()->set_impairment_reason("it is in quarantine");
+  const bool is_quarantined = mirror_.GetState().IsQuarantined(options_.coordinator_id);
+  if (generator_status_.impairment_reason.empty() && !is_quarantined && !is_drained_) {
+    heartbeat.mutable_generator()->set_impairment_reason(DescribeDemotion(demotion_.cause));
+    heartbeat.set_demotion_rank(demotion_.GetRank());
+  }
+  if (demotion_.stream_closure_cause && !heartbeat.store_error().empty()) {
+    heartbeat.mutable_store_error()->insert(
+        0, DescribeDemotion(demotion_.stream_closure_cause) + "; ");
+  }
+  if (is_quarantined) heartbeat.mutable_generator()->set_impairment_reason("it is in quarantine");
   if (is_drained_) heartbeat.mutable_generator()->set_impairment_reason(kDrainedReason);
   const bool defers_assignment = !heartbeat.generator().impairment_reason().empty() &&
-                                 std::ranges::any_of(views_, [](const auto& view) {
-                                   return view.can_assign && view.IsReady();
-                                 });
+                                 HasOtherReadyAssigner(views_, options_.coordinator_id);
   heartbeat.set_can_assign(!defers_assignment && CanAssign());
   if (time - generator_status_time_ > kGeneratorTimeout) {
     heartbeat.mutable_generator()->set_pause_reason("the coordinator's engine does not respond");
@@ -279,9 +300,10 @@ void CoordinatorMonitor::SendHeartbeats() {
   for (uint32_t id = 0; id < peers_.size(); ++id) SendFrame(id, header);
   UpdateViews();
   const uint32_t own_id = options_.coordinator_id;
-  if (!ShouldTransferLeadership(views_, own_id, time - self.state_time)) return;
+  if (!demotion_.cause && !ShouldTransferLeadership(views_, own_id, time - self.state_time)) return;
   for (uint32_t id = 0; id < views_.size(); ++id) {
-    if (views_[id].IsReady()) store_.TransferLeadership(id);
+    if (id != own_id && views_[id].IsReady() && peers_[id].heartbeat.demotion_rank() == 0)
+      store_.TransferLeadership(id);
   }
 }
 
@@ -290,12 +312,39 @@ void CoordinatorMonitor::SendFrame(uint32_t id, const std::string& header) {
   transport_.SendFrame(id, {.header = header});
 }
 
+// Only a request's standby has its open block, so the answers of two coordinators must not move at
+// once. A coordinator that has just died counts as one of the two.
+void CoordinatorMonitor::LimitDemotions(std::vector<CoordinatorReport>& reports) {
+  std::vector<uint32_t> ids;
+  bool has_recent_failure = false;
+  for (uint32_t id = 0; id < peers_.size(); ++id) {
+    const Peer& peer = peers_[id];
+    if (reports[id].state == CoordinatorState::kImpaired && peer.heartbeat.demotion_rank() > 0)
+      ids.push_back(id);
+    has_recent_failure |= !IsAlive(id) && peer.heartbeat_time &&
+                          loop_.GetTime() - *peer.heartbeat_time < kTakeoverTime;
+  }
+  const auto first = std::ranges::max_element(ids, {}, [this](uint32_t id) {
+    return std::pair(peers_[id].heartbeat.demotion_rank(), id == demoted_id_);
+  });
+  const bool takes_effect = first != ids.end() && (*first == demoted_id_ || !has_recent_failure);
+  demoted_id_ = takes_effect ? std::optional(*first) : std::nullopt;
+  superseded_mask_ = 0;
+  for (const uint32_t id : ids) {
+    if (id == demoted_id_) continue;
+    superseded_mask_ |= 1U << id;
+    reports[id].state = CoordinatorState::kReady;
+    reports[id].reason = reports[id].generator.impairment_reason = "";
+  }
+}
+
 void CoordinatorMonitor::UpdateViews() {
   std::vector<CoordinatorReport> reports(peers_.size());
   for (uint32_t id = 0; id < peers_.size(); ++id) {
     if (IsAlive(id)) reports[id] = MakeReport(peers_[id].heartbeat);
   }
   reports[options_.coordinator_id].generator.round_totals = generator_status_.round_totals;
+  LimitDemotions(reports);
   MarkOtherModels(mirror_.GetState().GetMaintenance(), reports);
   for (uint32_t id = 0; id < peers_.size(); ++id) UpdateView(id, std::move(reports[id]));
 }
@@ -371,6 +420,7 @@ void CoordinatorMonitor::OnFrame(uint32_t peer_index, Frame frame) {
   sender.heartbeat = std::move(heartbeat);
   sender.heartbeat_time = loop_.GetTime();
   sender.is_relayed = sender_id != peer_index;
+  sender.is_disconnected = false;
   if (sender.is_relayed) return;
   direct_links_.RecordMessage(sender_id, loop_.GetTime());
   for (uint32_t id = 0; id < peers_.size(); ++id) {
@@ -378,12 +428,32 @@ void CoordinatorMonitor::OnFrame(uint32_t peer_index, Frame frame) {
       SendFrame(id, frame.header);
     }
   }
+  if (!ConfirmDisconnections()) return;
+  SendHeartbeats();
+  on_peer_lost_();
+}
+
+// The fault may be in this coordinator's own link.
+bool CoordinatorMonitor::ConfirmDisconnections() {
+  uint32_t heard_mask = 0;
+  for (uint32_t id = 0; id < peers_.size(); ++id) {
+    if (id != options_.coordinator_id && IsAlive(id) && !peers_[id].is_disconnected)
+      heard_mask |= peers_[id].heartbeat.heard_mask();
+  }
+  bool has_lost_peer = false;
+  for (uint32_t id = 0; id < peers_.size(); ++id) {
+    if (!peers_[id].is_disconnected || !IsAlive(id) || HasBit(heard_mask, id)) continue;
+    liveness_.RecordDisconnection(id);
+    has_lost_peer = true;
+  }
+  return has_lost_peer;
 }
 
 void CoordinatorMonitor::OnDisconnected(uint32_t peer_index) {
   if (peer_index >= peers_.size()) return;
   // A link that times out while the peer's heartbeats are being relayed says nothing new.
-  if (!peers_[peer_index].is_relayed) liveness_.RecordDisconnection(peer_index);
+  peers_[peer_index].is_disconnected = !peers_[peer_index].is_relayed;
+  ConfirmDisconnections();
   direct_links_.RecordDisconnection(peer_index);
   SendHeartbeats();
   on_peer_lost_();

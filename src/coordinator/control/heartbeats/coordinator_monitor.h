@@ -39,7 +39,9 @@ class CoordinatorMonitor final : public TransportHandler {
   bool IsAssigner() const;
   // This coordinator's own, as of the last heartbeat sent.
   const Demotion& GetDemotion() const { return demotion_; }
-  // Returns kUnavailable while a demotion or a quarantine closes this coordinator's streams.
+  // Whether this coordinator's demotion is in effect.
+  bool IsDemoted() const { return demotion_.cause && !IsSuperseded(options_.coordinator_id); }
+  // Returns kUnavailable while a lag or a quarantine closes this coordinator's streams.
   Status CheckStreamsAllowed() const;
 
   void OnConnected(const PeerIdentity& peer) override;
@@ -54,7 +56,8 @@ class CoordinatorMonitor final : public TransportHandler {
   struct Peer {
     proto::Heartbeat heartbeat;
     std::optional<TimePoint> heartbeat_time;
-    bool is_relayed = false;  // Whether `heartbeat` came through another coordinator.
+    bool is_relayed = false;       // Whether `heartbeat` came through another coordinator.
+    bool is_disconnected = false;  // Whether its connection has closed since `heartbeat`.
     std::optional<TimePoint> last_ready_time;
     TimePoint state_time;  // When its state last changed, or this process last stalled.
     std::optional<ChecksumSample> sample;  // Waits for this mirror to reach its revision.
@@ -64,7 +67,14 @@ class CoordinatorMonitor final : public TransportHandler {
   bool HasListened() const;
   bool HearsMajority() const;
   bool CanAssign() const;
+  // Whether `id` reports a demotion that is not in effect.
+  bool IsSuperseded(uint32_t id) const { return ((superseded_mask_ >> id) & 1) != 0; }
+  void AddPeerSamples(DemotionInput& input) const;
   void ApplyDemotionRule();
+  // Lets at most one demotion take effect, and removes the others from `reports`.
+  void LimitDemotions(std::vector<CoordinatorReport>& reports);
+  // Marks each disconnected peer that no connected one hears as dead. Returns whether any was.
+  bool ConfirmDisconnections();
   proto::Heartbeat MakeHeartbeat();
   void SendFrame(uint32_t id, const std::string& header);
   void UpdateViews();
@@ -88,8 +98,8 @@ class CoordinatorMonitor final : public TransportHandler {
   LagMeter lag_meter_;
   LagSample reported_lag_;
   Demotion demotion_;
-  size_t ready_peer_count_ = 0;
-  TimePoint takeover_end_time_;
+  std::optional<uint32_t> demoted_id_;  // The coordinator whose demotion is in effect.
+  uint32_t superseded_mask_ = 0;
   TimePoint last_send_time_;
   TimePoint listening_since_;  // The start of the process, or the end of its last stall.
   uint32_t differing_mask_ = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 #include "base/liveness_detector.h"
 
@@ -23,6 +24,12 @@ constexpr Duration kMaxHoldTime = std::chrono::seconds(300);
 constexpr Duration kHoldResetTime = std::chrono::seconds(30);
 // Over a link with more delay, an answer that returns would wait for over 3 s to leave again.
 constexpr Duration kMaxPingDelay = std::chrono::milliseconds(200);
+// A link that answers no ping for this long, although no round loads it, is broken.
+constexpr Duration kMaxUnloadedPingDelay = std::chrono::seconds(1);
+
+bool HasDelayedPings(const LagSample& sample, const LagSample& peer) {
+  return sample.ping_delay > std::max(kMaxPingDelay, kMaxLagRatio * peer.ping_delay);
+}
 
 bool ExceedsReference(double cost, double reference_cost) {
   return reference_cost > 0 && cost > kMaxLagRatio * reference_cost;
@@ -34,11 +41,14 @@ bool HasSlowerRounds(const LagSample& sample, const LagSample& peer) {
   const RoundCost& cost = sample.round_cost;
   const RoundCost& reference = peer.round_cost;
   // Rounds that only wait at the devices do not delay the pings.
-  const bool are_pings_delayed =
-      sample.ping_delay > std::max(kMaxPingDelay, kMaxLagRatio * peer.ping_delay);
+  const bool are_pings_delayed = HasDelayedPings(sample, peer);
+  // Jobs that wait for the devices' disks or for a lookup open no round.
+  if (cost.seconds_per_byte == 0) {
+    return sample.has_running_jobs && are_pings_delayed &&
+           sample.ping_delay >= kMaxUnloadedPingDelay;
+  }
   // The peer is idle. Only a prompt's rounds are large enough to delay pings on a healthy link.
-  if (reference.seconds_per_byte == 0)
-    return are_pings_delayed && cost.seconds_per_byte > 0 && cost.bulk_latency_seconds == 0;
+  if (reference.seconds_per_byte == 0) return are_pings_delayed && cost.bulk_latency_seconds == 0;
   if (!ExceedsReference(cost.seconds_per_byte, reference.seconds_per_byte)) return false;
   const auto latency = cost.interactive_latency_seconds > 0
                            ? &RoundCost::interactive_latency_seconds
@@ -47,29 +57,29 @@ bool HasSlowerRounds(const LagSample& sample, const LagSample& peer) {
                                 : are_pings_delayed;
 }
 
-std::optional<LagCause> FindLagBehindPeers(const DemotionInput& input) {
-  LagSample own = input.own;
-  if (input.has_recent_takeovers) {
-    own.round_cost.interactive_latency_seconds /= kMaxLagRatio;
-    own.round_cost.bulk_latency_seconds /= kMaxLagRatio;
-  }
+std::optional<LagCause> FindLagBehindPeers(const LagSample& own, std::span<const LagSample> peers) {
   std::optional<LagCause> first_cause;
-  for (const LagSample& peer : input.ready_peers) {
+  for (const LagSample& peer : peers) {
     const std::optional<LagCause> cause = FindLagCause(own, peer);
     // Two coordinators that lag in different measures must not demote each other.
-    if (!cause || FindLagCause(peer, input.own)) continue;
+    if (!cause || FindLagCause(peer, own)) continue;
     first_cause = std::min(*cause, first_cause.value_or(*cause));
   }
   return first_cause;
 }
 
-// A client may resume on any ready peer, so all of them must be clearly better. On an overloaded
-// host, which delays every coordinator, they are not.
-bool IsStarvedAlone(const DemotionInput& input) {
-  return input.own.recurring_stall_time > kRecurringStallTolerance &&
-         std::ranges::all_of(input.ready_peers, [](const LagSample& peer) {
-           return peer.running_fraction >= kMaxLagRatio * kMinRunningFraction;
-         });
+std::optional<LagCause> FindStreamClosureCause(const DemotionInput& input) {
+  std::vector<LagSample> peers = input.ready_peers;
+  peers.insert(peers.end(), input.unready_peers.begin(), input.unready_peers.end());
+  const std::optional<LagCause> cause = FindLagBehindPeers(input.own, peers);
+  // A client may resume on any peer, so all of them must be clearly better. On an overloaded host,
+  // which delays every coordinator, they are not.
+  const bool is_starved = cause == LagCause::kLoop &&
+                          input.own.recurring_stall_time > kRecurringStallTolerance &&
+                          std::ranges::all_of(peers, [](const LagSample& peer) {
+                            return peer.running_fraction >= kMaxLagRatio * kMinRunningFraction;
+                          });
+  return cause == LagCause::kReplica || is_starved ? cause : std::nullopt;
 }
 
 void ExtendHold(Demotion& demotion, TimePoint time) {
@@ -80,6 +90,11 @@ void ExtendHold(Demotion& demotion, TimePoint time) {
 }
 
 }  // namespace
+
+uint32_t Demotion::GetRank() const {
+  if (!cause) return 0;
+  return has_recent_lag && cause != LagCause::kReplica ? 2 : 1;
+}
 
 std::optional<LagCause> FindLagCause(const LagSample& sample, const LagSample& reference) {
   if (sample.replica_delay >
@@ -95,17 +110,27 @@ std::optional<LagCause> FindLagCause(const LagSample& sample, const LagSample& r
 }
 
 Demotion UpdateDemotion(Demotion demotion, const DemotionInput& input) {
-  const std::optional<LagCause> cause = FindLagBehindPeers(input);
+  demotion.stream_closure_cause = FindStreamClosureCause(input);
   demotion.is_cut_off =
-      cause == LagCause::kReplica ||
+      demotion.stream_closure_cause == LagCause::kReplica ||
       (!input.hears_majority && input.own.replica_delay >= kCoordinatorSilenceTimeout);
-  demotion.is_starved = cause == LagCause::kLoop && IsStarvedAlone(input);
-  const bool has_recovered =
-      input.time >= demotion.end_time && input.own.ping_delay <= kMaxPingDelay;
-  if (cause) {
-    if (demotion.cause != LagCause::kReplica) demotion.cause = cause;
-    if (cause != LagCause::kReplica || !input.is_leader_suspect) ExtendHold(demotion, input.time);
-  } else if (input.hears_majority && (has_recovered || input.ready_peers.empty())) {
+  LagSample own = input.own;
+  if (input.is_leader_suspect) own.replica_delay = {};
+  if (const std::optional<LagCause> cause = FindLagBehindPeers(own, input.ready_peers)) {
+    demotion.cause = cause;
+    demotion.has_recent_lag = true;
+    demotion.lag_time = input.time;
+    demotion.ready_peer_count = input.ready_peers.size();
+    if (!input.is_superseded) ExtendHold(demotion, input.time);
+    return demotion;
+  }
+  const bool has_delayed_pings = std::ranges::any_of(
+      input.ready_peers, [&](const LagSample& peer) { return HasDelayedPings(own, peer); });
+  demotion.has_recent_lag = has_delayed_pings || input.time - demotion.lag_time < kMinHoldTime;
+  const bool is_held =
+      input.time < demotion.end_time && input.ready_peers.size() >= demotion.ready_peer_count;
+  const bool may_remain = !input.ready_peers.empty() && !input.is_superseded;
+  if (input.hears_majority && !(may_remain && (is_held || demotion.has_recent_lag))) {
     demotion.cause.reset();
     demotion.end_time = std::min(demotion.end_time, input.time);
   }
@@ -123,8 +148,8 @@ std::string FormatLagSample(const LagSample& sample) {
       sample.ping_delay / kMillisecond);
 }
 
-std::string DescribeDemotion(const Demotion& demotion) {
-  if (!demotion.cause) return {};
+std::string DescribeDemotion(std::optional<LagCause> cause) {
+  if (!cause) return {};
   // By LagCause.
   const std::array<std::string, 3> causes = {
       "its replica of the store has fallen behind the others; check its SD card and its cable",
@@ -132,7 +157,7 @@ std::string DescribeDemotion(const Demotion& demotion) {
       fmt::format("its rounds took over {} times as long as another's; check its cable and its "
                   "switch port",
                   kMaxLagRatio)};
-  return "the coordinator is demoted, because " + causes.at(static_cast<size_t>(*demotion.cause));
+  return "the coordinator is demoted, because " + causes.at(static_cast<size_t>(*cause));
 }
 
 }  // namespace codedlm::coordinator

@@ -1,10 +1,10 @@
 #include "coordinator/control/heartbeats/demotion_rule.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/random.h"
 
@@ -94,59 +94,106 @@ TEST_F(DemotionRuleTest, HoldTimeTriplesWithEachRelapseAndResetsAfterAHealthyPer
   EXPECT_EQ(MeasureHoldTime(), 3s);
 }
 
-TEST_F(DemotionRuleTest, KnownIssueRecoveredCoordinatorStaysDemotedBesideASingleReadyPeer) {
+TEST_F(DemotionRuleTest, HoldTimeEndsWhenAPeerCeasesToBeReady) {
   for (int relapse_count = 0; relapse_count < 3; ++relapse_count) {
     ApplySample(kSlowSample);
     MeasureHoldTime();
   }
   ApplySample(kSlowSample);
   input_.ready_peers = {kHealthySample};
-  const Duration hold_time = MeasureHoldTime();
-  EXPECT_LE(hold_time, 81s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(hold_time, 27s), "hold_time");
+  EXPECT_EQ(MeasureHoldTime(), 3s);
+  // A relapse beside the remaining peer is held in full.
+  ApplySample(kSlowSample);
+  EXPECT_EQ(MeasureHoldTime(), 243s);
 }
 
-TEST_F(DemotionRuleTest, LaggingReplicaClosesTheStreamsForTheWholeHoldTime) {
+TEST_F(DemotionRuleTest, SupersededDemotionHasNoHoldTime) {
   ApplySample(kSlowSample);
-  EXPECT_FALSE(demotion_.ClosesStreams());
+  input_.is_superseded = true;
+  ApplySample(kSlowSample);
+  EXPECT_EQ(MeasureHoldTime(), kTickPeriod);
+}
+
+TEST_F(DemotionRuleTest, RecentLagOutranksAHoldTimeAndALagOfTheReplica) {
+  EXPECT_EQ(demotion_.GetRank(), 0);
+  ApplySample(kStaleSample);
+  EXPECT_EQ(demotion_.GetRank(), 1);
+  MeasureHoldTime();
+  ApplySample(kSlowSample);
+  EXPECT_EQ(demotion_.GetRank(), 2);
+  for (int count = 0; count < 30; ++count) ApplySample(kHealthySample);
+  EXPECT_EQ(demotion_.GetRank(), 1);
+}
+
+TEST_F(DemotionRuleTest, LaggingReplicaClosesTheStreamsOnlyWhileItLags) {
+  ApplySample(kSlowSample);
+  EXPECT_FALSE(demotion_.stream_closure_cause);
   ApplySample(kStaleSample);
   EXPECT_TRUE(demotion_.is_cut_off);
-  ApplySample(kSlowSample);
+  EXPECT_TRUE(demotion_.stream_closure_cause);
+  ApplySample(kHealthySample);
   EXPECT_FALSE(demotion_.is_cut_off);
-  EXPECT_TRUE(demotion_.ClosesStreams());
-  MeasureHoldTime();
-  EXPECT_FALSE(demotion_.ClosesStreams());
+  EXPECT_FALSE(demotion_.stream_closure_cause);
+  EXPECT_EQ(demotion_.cause, LagCause::kReplica);
+}
+
+TEST_F(DemotionRuleTest, UnreadyPeerWithTheStoreClosesStreamsButDemotesNobody) {
+  input_.unready_peers = std::exchange(input_.ready_peers, {});
+  for (const LagSample& sample : {kStaleSample, kStallingSample}) {
+    ApplySample(sample);
+    EXPECT_TRUE(demotion_.stream_closure_cause);
+    EXPECT_EQ(demotion_.cause, std::nullopt);
+  }
 }
 
 TEST_F(DemotionRuleTest, LoopClosesTheStreamsOnlyWhileItsStallsRecur) {
   ApplySample(kStarvedSample);
   EXPECT_EQ(demotion_.cause, LagCause::kLoop);
-  EXPECT_FALSE(demotion_.ClosesStreams());
+  EXPECT_FALSE(demotion_.stream_closure_cause);
   ApplySample(kStallingSample);
-  EXPECT_TRUE(demotion_.ClosesStreams());
+  EXPECT_TRUE(demotion_.stream_closure_cause);
   EXPECT_FALSE(demotion_.is_cut_off);
   ApplySample({.running_fraction = 0.3, .recurring_stall_time = 2s});
   EXPECT_EQ(demotion_.cause, LagCause::kLoop);
-  EXPECT_FALSE(demotion_.ClosesStreams());
+  EXPECT_FALSE(demotion_.stream_closure_cause);
 }
 
 TEST_F(DemotionRuleTest, StallingLoopClosesNoStreamWhileAReadyPeerStallsToo) {
   input_.ready_peers = {kHealthySample, {.running_fraction = 0.7}};
   ApplySample(kStallingSample);
   EXPECT_EQ(demotion_.cause, LagCause::kLoop);
-  EXPECT_FALSE(demotion_.ClosesStreams());
+  EXPECT_FALSE(demotion_.stream_closure_cause);
   input_.ready_peers.clear();
   ApplySample(kStallingSample);
-  EXPECT_FALSE(demotion_.ClosesStreams());
+  EXPECT_FALSE(demotion_.stream_closure_cause);
 }
 
-TEST_F(DemotionRuleTest, ReplicaBehindASuspectLeaderIsDemotedOnlyWhileItLags) {
+TEST_F(DemotionRuleTest, ReplicaBehindASuspectLeaderIsCutOffButNotDemoted) {
   input_.is_leader_suspect = true;
   ApplySample(kStaleSample);
-  EXPECT_TRUE(demotion_.ClosesStreams());
-  EXPECT_EQ(MeasureHoldTime(), kTickPeriod);
+  EXPECT_TRUE(demotion_.stream_closure_cause);
+  EXPECT_TRUE(demotion_.is_cut_off);
+  EXPECT_EQ(demotion_.cause, std::nullopt);
   ApplySample(kSlowSample);
-  EXPECT_EQ(MeasureHoldTime(), 3s);
+  ApplySample(kStaleSample);
+  ApplySample(kHealthySample);
+  EXPECT_FALSE(demotion_.stream_closure_cause);
+  EXPECT_EQ(MeasureHoldTime(), 3s - 2 * kTickPeriod);
+}
+
+TEST_F(DemotionRuleTest, PingsThatAreDelayedForAllPreventNoReinstatement) {
+  ApplySample(kSlowSample);
+  const LagSample delayed_sample{.ping_delay = 1s};
+  input_.ready_peers = {delayed_sample, delayed_sample};
+  for (int count = 0; count < 30; ++count) ApplySample(delayed_sample);
+  EXPECT_EQ(demotion_.cause, std::nullopt);
+}
+
+TEST(FindLagCauseTest, UnansweredPingsShowTheBrokenLinkOfAnOwnerWithoutRounds) {
+  const LagSample waiting{.ping_delay = 1s, .has_running_jobs = true};
+  EXPECT_EQ(FindLagCause(waiting, kHealthySample), LagCause::kRounds);
+  EXPECT_EQ(FindLagCause(waiting, {.ping_delay = 900ms}), std::nullopt);
+  EXPECT_EQ(FindLagCause({.ping_delay = 900ms, .has_running_jobs = true}, {}), std::nullopt);
 }
 
 TEST_F(DemotionRuleTest, DelayedPingsPreventAReinstatementButDemoteNobody) {

@@ -66,7 +66,6 @@ TEST_P(DemotionOfEachCoordinatorTest, CoordinatorWithAPausedMemberLosesItsStream
   EXPECT_THAT(streams_[id].status.GetMessage(), HasSubstr("demoted"));
   EXPECT_THAT(GetReport(id).reason, HasSubstr("demoted, because its replica"));
   EXPECT_EQ(GetReport(id).owned_request_count, 0);
-  EXPECT_TRUE(GetGenerator(id).lag.are_commits_delayed);
   const PendingReply reply = StartSubmission(id, MakeSpec(1));
   RunFor(0.01);
   ASSERT_TRUE(reply->has_value());
@@ -75,7 +74,8 @@ TEST_P(DemotionOfEachCoordinatorTest, CoordinatorWithAPausedMemberLosesItsStream
   store_->SetMemberPaused(id, false);
   RunFor(2);
   EXPECT_EQ(GetReport(id).state, CoordinatorState::kImpaired);
-  EXPECT_THAT(GetLog(id).GetStationStatus().stream_error, HasSubstr("demoted"));
+  EXPECT_EQ(GetLog(id).GetStationStatus().stream_error, "");
+  EXPECT_TRUE(GetRequest(id, request_ids_[id]).IsOk());
   RunFor(6);
   EXPECT_THAT(CountJobs(), Each(1));
   ExpectFullAnswer(OpenStream(id, request_ids_[id]), specs_[id]);
@@ -153,25 +153,99 @@ TEST_F(DemotionTest, SinglePausesWithShortStallsAfterThemCloseNoStream) {
   ExpectFullAnswer(streams_[1], specs_[1]);
 }
 
-TEST_F(DemotionTest, OwnerThatHasJustTakenOverAnswersNeedsALargerLag) {
+TEST_F(DemotionTest, SecondDemotionTakesEffectOnlyOnceTheFirstCoordinatorHasRecovered) {
   StartStation();
   StartAnswers();
-  RunRounds({5, 5, 5}, 30);
-  RunRounds({5, 5, 50}, 17);
-  ASSERT_TRUE(GetGenerator(2).lag.is_demoted);
-  RunRounds({5, 25, 50}, 30);
-  EXPECT_FALSE(GetGenerator(1).lag.is_demoted);
-  RunRounds({5, 25, 50}, 30);
-  EXPECT_TRUE(GetGenerator(1).lag.is_demoted);
+  const uint32_t leader_id = *store_->GetLeader();
+  const uint32_t first_id = (leader_id + 1) % 3;
+  const uint32_t second_id = (leader_id + 2) % 3;
+  std::vector<int> latencies_ms(3, 5);
+  RunRounds(latencies_ms, 30);
+  latencies_ms[first_id] = 50;
+  RunRounds(latencies_ms, 17);
+  latencies_ms[second_id] = 100;
+  RunRounds(latencies_ms, 100);
+  EXPECT_TRUE(GetGenerator(first_id).lag.is_demoted);
+  EXPECT_FALSE(GetGenerator(second_id).lag.is_demoted);
+  EXPECT_EQ(GetReport(second_id).state, CoordinatorState::kReady);
+  EXPECT_GT(CountJobs()[second_id], 0);
+
+  latencies_ms[first_id] = 5;
+  RunRounds(latencies_ms, 50);
+  EXPECT_FALSE(GetGenerator(first_id).lag.is_demoted);
+  EXPECT_TRUE(GetGenerator(second_id).lag.is_demoted);
+  EXPECT_EQ(CountJobs()[second_id], 0);
 }
 
-TEST_F(DemotionTest, SecondOwnerWithMuchSlowerRoundsIsDemotedWithoutDelay) {
+TEST_P(DemotionOfEachCoordinatorTest, AnswersOfTwoCoordinatorsThatLagTogetherMoveOnlyToStandbys) {
   StartStation();
   StartAnswers();
   RunRounds({5, 5, 5}, 30);
-  RunRounds({5, 5, 50}, 17);
-  RunRounds({5, 100, 50}, 17);
-  EXPECT_TRUE(GetGenerator(1).lag.is_demoted);
+  std::map<std::string, std::optional<uint32_t>> standbys;
+  for (uint32_t id = 0; id < 3; ++id)
+    standbys.insert(GetGenerator(id).standbys.begin(), GetGenerator(id).standbys.end());
+  std::vector<int> latencies_ms(3, 50);
+  latencies_ms[GetParam()] = 5;
+  RunRounds(latencies_ms, 50);
+  EXPECT_EQ(std::ranges::count(CountJobs(), 0), 1);
+  EXPECT_EQ(CountStarts(), 4);
+  EXPECT_EQ(store_->GetLeader(), GetParam());
+  for (uint32_t id = 0; id < 3; ++id) {
+    for (const std::string& request_id : std::span(GetGenerator(id).started_ids).subspan(1))
+      EXPECT_EQ(standbys.at(request_id), id);
+  }
+}
+
+TEST_F(DemotionTest, LongHoldTimeEndsWhenASecondCoordinatorLags) {
+  StartStation();
+  StartAnswers();
+  RunRounds({5, 5, 5}, 30);
+  for (const int hold_tick_count : {50, 110, 50}) {
+    RunRounds({5, 5, 50}, 20);
+    RunRounds({5, 5, 5}, hold_tick_count);
+  }
+  ASSERT_TRUE(GetGenerator(2).lag.is_demoted);
+  RunRounds({5, 50, 5}, 20);
+  EXPECT_EQ(CountJobs()[1], 0);
+  EXPECT_EQ(GetReport(2).state, CoordinatorState::kReady);
+}
+
+TEST_F(DemotionTest, OwnerThatHasJustTakenOverADeadOnesAnswersIsNotDemoted) {
+  StartStation();
+  StartAnswers();
+  RunRounds({5, 5, 5}, 30);
+  KillReplica((*store_->GetLeader() + 1) % 3);
+  const uint32_t id = (*store_->GetLeader() + 2) % 3;
+  std::vector<int> latencies_ms(3);
+  latencies_ms[*store_->GetLeader()] = 5;
+  latencies_ms[id] = 25;
+  RunRounds(latencies_ms, 45);
+  EXPECT_FALSE(GetGenerator(id).lag.is_demoted);
+  RunRounds(latencies_ms, 10);
+  EXPECT_TRUE(GetGenerator(id).lag.is_demoted);
+}
+
+TEST_P(DemotionOfEachCoordinatorTest, LaggingReplicaOfAPausedStationClosesItsStreams) {
+  StartStation();
+  StartAnswers();
+  SetPauseReason("too few devices are ready");
+  RunFor(2);
+  store_->SetMemberPaused(GetParam(), true);
+  RunFor(2.7);
+  EXPECT_THAT(streams_[GetParam()].status.GetMessage(), HasSubstr("its replica"));
+  EXPECT_TRUE(streams_[(GetParam() + 1) % 3].status.IsOk());
+}
+
+TEST_F(DemotionTest, GeneratorLearnsOnlyOfCommittedBlocks) {
+  StartStation();
+  const std::string id = SubmitRequest(0, MakeSpec(6000));
+  OpenStream(1, id);
+  RunFor(2);
+  GetStore(0).holds_commits = true;
+  RunFor(1.5);
+  const size_t committed_count = 3 + streams_[0].tokens.size();
+  ASSERT_GT(GetGenerator(0).jobs.at(id).tokens.size(), committed_count + 64);
+  EXPECT_EQ(GetGenerator(0).lag.committed_block_indexes.at(id), (committed_count - 1) / 64);
 }
 
 // The parameter shifts the end of the outage against the survivor's reads.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "coordinator/control/heartbeats/coordinator_monitor.h"
+#include "model/kv_block.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -134,6 +135,16 @@ void JobRunner::ReconcileJob(const std::string& id) {
     job.standby_id = entry->assignment.standby_id;
     generator_.SetStandby(id, job.standby_id);
   }
+}
+
+std::map<std::string, uint32_t> JobRunner::ListCommittedBlockIndexes() const {
+  std::map<std::string, uint32_t> indexes;
+  for (const auto& [id, job] : jobs_) {
+    const size_t token_count = job.request->spec.prompt.size() + job.request->answer.size();
+    // A takeover computes the position of the last token.
+    indexes[id] = (token_count - 1) / model::kBlockPositions;
+  }
+  return indexes;
 }
 
 void JobRunner::PublishRunningRequests() {

@@ -23,8 +23,8 @@ class JobRunner {
 
   void OnMirrorChanged(const ChangeSummary& summary, bool is_reload);
   void OnTokens(const std::vector<GeneratedToken>& tokens);
-  // Returns for how long the commit in flight has waited, or zero.
-  Duration GetCommitDelay() const { return committer_.GetAttemptAge(); }
+  // See LagState::committed_block_indexes.
+  std::map<std::string, uint32_t> ListCommittedBlockIndexes() const;
   // Call periodically, with this coordinator's `status`. Stops all jobs if the mirror stays cut off
   // while devices are reachable, and starts the assigned ones once the mirror is current again.
   void UpdateSuspension(const GeneratorStatus& status);

@@ -273,6 +273,7 @@ class ReplicatedRequestLog final : public RequestLog {
 
   StationStatus GetStationStatus() const override {
     StationStatus status = BuildStationStatus(options_, mirror_.GetState(), peers_.GetViews());
+    if (status.pause_reason.empty()) status.pause_reason = assigner_.DescribeStall();
     status.counters = counters_;
     status.audits = auditor_.GetSummary();
     status.space_error = store_.CheckFreeSpace().GetMessage();
@@ -349,14 +350,8 @@ class ReplicatedRequestLog final : public RequestLog {
       read_hashes.push_back(HashRequestId(ResolveRequestId(id)));
     peers_.SetReadRequests(std::move(read_hashes));
     peers_.SendHeartbeats();
-    const Demotion& demotion = peers_.GetDemotion();
-    mirror_.SetCutOff(demotion.is_cut_off);
-    const Duration delay = std::max(mirror_.GetConfirmationDelay(), jobs_.GetCommitDelay());
-    const LagState lag{.is_demoted = demotion.cause.has_value() ||
-                                     mirror_.GetState().IsQuarantined(options_.coordinator_id),
-                       .are_commits_delayed = delay >= kHeartbeatInterval,
-                       .lacks_store = mirror_.GetConfirmationDelay() >= kMissingStoreDelay};
-    if (std::exchange(lag_, lag) != lag) generator_.SetLagState(lag);
+    mirror_.SetCutOff(peers_.GetDemotion().is_cut_off);
+    PublishLagState();
     upgrader_.RunTick();
     assigner_.RunTick();
     auditor_.RunTick();
@@ -365,6 +360,14 @@ class ReplicatedRequestLog final : public RequestLog {
     writes_.RunMutations();
     subscriptions_.SendUpdates(nullptr);
     EndExpiredDrains();
+  }
+
+  void PublishLagState() {
+    const LagState lag{.is_demoted = peers_.IsDemoted() ||
+                                     mirror_.GetState().IsQuarantined(options_.coordinator_id),
+                       .committed_block_indexes = jobs_.ListCommittedBlockIndexes(),
+                       .lacks_store = mirror_.GetConfirmationDelay() >= kMissingStoreDelay};
+    if (std::exchange(lag_, lag) != lag) generator_.SetLagState(lag);
   }
 
   void EndExpiredDrains() {
@@ -405,6 +408,7 @@ class ReplicatedRequestLog final : public RequestLog {
     if (!summary.outcomes.empty() && store_.IsLeader())
       store_.ProtectRevision(mirror_.GetRevision(), [](const Status&) {});
     jobs_.OnMirrorChanged(summary, is_reload);
+    PublishLagState();
     if (is_reload || summary.has_assignment_changes) progress_.InvalidateQueue();
     if (summary.has_assignment_changes) assigner_.CommitDecisions();
     subscriptions_.SendUpdates(is_reload ? nullptr : &summary);

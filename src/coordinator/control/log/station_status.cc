@@ -102,7 +102,8 @@ StationStatus BuildStationStatus(const RequestLogOptions& options, const Station
         CountSelfCheckFailures(options, state, status.coordinators.size());
     status.coordinators.emplace_back(view.report).self_check_failure_count = failure_count;
     status.shard_count = std::max(status.shard_count, view.report.generator.shard_count);
-    if (view.IsReady() || view.IsImpaired() || view.IsDelegating()) status.pause_reason.clear();
+    if (!view.report.is_quarantined && (view.IsReady() || view.IsImpaired() || view.IsDelegating()))
+      status.pause_reason.clear();
   }
   for (uint32_t slot = 0; slot < options.device_count; ++slot) {
     status.devices.push_back(MergeDeviceReports(slot, status.slots[slot], views));

@@ -21,6 +21,7 @@ class Assigner {
   void RunTick();
   // Call when an owner may be needed or free.
   void CommitDecisions() { CommitDecisions(/*may_balance=*/false); }
+  std::string DescribeStall() const { return clock_.DescribeStall(); }
 
  private:
   void CommitDecisions(bool may_balance);

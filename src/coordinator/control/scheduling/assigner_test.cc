@@ -230,10 +230,40 @@ TEST_F(AssignerTest, BrokenLinkBetweenFollowersMovesNothing) {
   EXPECT_EQ(CountStarts(), 25);
 }
 
+TEST_F(AssignerTest, AssignerMovesNothingFromAPeerThatTheThirdCoordinatorHears) {
+  StartStation();
+  StartBurst({0, 1, 2}, 1);
+  RunFor(1);
+  const size_t start_count = CountStarts();
+  network_.ResetConnections(0, 1);
+  RunFor(2);
+  EXPECT_EQ(CountStarts(), start_count);
+}
+
+TEST_F(AssignerTest, StandbyCanRunItsRequestIfTheCapacitiesDiffer) {
+  StartStation();
+  KillReplica(2);
+  options_.capacity.max_request_token_count = 5000;
+  StartReplica(2);
+  RunFor(5);
+  for (int count = 0; count < 3; ++count) OpenStream(0, SubmitRequest(0, MakeSpec(4000)));
+  std::set<std::string> long_ids;
+  for (int count = 0; count < 8; ++count) long_ids.insert(SubmitRequest(0, MakeSpec(6000)));
+  RunFor(0.5);
+  size_t checked_count = 0;
+  for (const uint32_t owner_id : {0, 1}) {
+    for (const auto& [id, standby_id] : GetGenerator(owner_id).standbys) {
+      if (!long_ids.contains(id)) continue;
+      EXPECT_EQ(standby_id, 1 - owner_id);
+      ++checked_count;
+    }
+  }
+  EXPECT_EQ(checked_count, long_ids.size());
+}
+
 TEST_F(AssignerTest, FinishesEveryAnswerUnderDiskStallsAndCompactions) {
   store_options_.stall_fraction = 0.02;
   store_options_.compaction_fraction = 0.2;
-  resumes_streams_ = true;  // A replica that reloads through several stalls is demoted.
   StartStation();
   StartBurst({0, 1, 2}, 1);
   ExpectBurstAnswers(seconds(60));

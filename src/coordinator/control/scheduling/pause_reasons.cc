@@ -73,8 +73,12 @@ std::string FindPauseReason(const RequestRecord& request, std::span<const Coordi
     if (!view.CanRun(request)) continue;
     // The request only waits behind those that peer stations are answering.
     if (view.IsDelegating()) return {};
-    reason = &view.report.generator.pause_reason;
-    if (reason->empty()) break;
+    const std::string& view_reason = view.report.generator.pause_reason;
+    // A coordinator without the store gets no request, so it does not end the others' pause.
+    const bool lacks_store = view.report.state == CoordinatorState::kRecovering && !view.is_usable;
+    if (lacks_store && reason != nullptr) continue;
+    reason = &view_reason;
+    if (reason->empty() && !lacks_store) break;
   }
   if (reason != nullptr) return *reason;
   const std::string memory_error = FindMemoryError(request, views);

@@ -14,6 +14,10 @@ namespace {
 constexpr uint32_t kMaxRecomputationCount = 3;
 // A replay reports nothing while it computes its prompt, and shares its passes with others.
 constexpr uint32_t kReplaySlowdownFactor = 4;
+// Above a failover, and above the 3 s after which an owner reports a stalled round itself.
+constexpr Duration kStallReportDelay = std::chrono::seconds(10);
+// Shorter, because a request that fails repeatedly has no turn during its moves and lookups.
+constexpr Duration kMinStalledTurnTime = std::chrono::seconds(3);
 
 bool IsDelegated(const RequestRecord& request, const GeneratorStatus* owner) {
   return owner != nullptr && owner->delegated_request_ids.contains(request.id);
@@ -32,7 +36,7 @@ bool HasTurn(const RequestRecord& request, std::span<const CoordinatorView> view
 bool ProgressClock::Clock::RecordPosition(uint32_t position) {
   if (position <= furthest_position) return false;
   furthest_position = position;
-  stalled_time = {};
+  stalled_time = turn_time = {};
   recomputed_row_count = 0;
   return true;
 }
@@ -50,6 +54,7 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
                                 Duration elapsed) {
   const bool has_other_request_advanced = std::exchange(has_any_request_advanced_, false);
   const AuditActivity audit_activity = RecordAuditReports(state);
+  time_since_advance_ += elapsed;
   std::map<std::string, Clock> clocks;
   for (const auto& [order, entry] : state.GetActiveRequests()) {
     const RequestRecord& request = *entry->record;
@@ -59,11 +64,14 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
 
     const bool is_held = !FindMaintenanceReason(request, state.GetMaintenance(), views).empty();
     clock.maintenance_time = is_held ? clock.maintenance_time + elapsed : Duration();
+    if (is_held || request.IsFinished() || IsDelegated(request, FindOwnerStatus(request, views)))
+      clock.turn_time = {};
     if (request.IsFinished()) {
       AdvanceAuditTime(request, views, audit_activity, is_held ? Duration() : elapsed, clock);
       continue;
     }
     if (!is_held && HasTurn(request, views)) {
+      clock.turn_time += elapsed;
       // A store that takes no checkpoint takes no token either, so the clock stops.
       const Duration max_time = stored.stalled_time + 2 * GetCheckpointInterval();
       clock.stalled_time = std::min(clock.stalled_time + elapsed, max_time);
@@ -75,11 +83,24 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
     has_any_request_advanced_ |= RecordComputation(request, views, elapsed, clock);
   }
   clocks_ = std::move(clocks);
+  if (!has_any_request_advanced_) return;
+  time_since_advance_ = {};
+  has_lost_recomputation_ = false;
+}
+
+std::string ProgressClock::DescribeStall() const {
+  const bool is_stalled = time_since_advance_ >= kStallReportDelay &&
+                          std::ranges::any_of(clocks_, [](const auto& entry) {
+                            return entry.second.turn_time >= kMinStalledTurnTime;
+                          });
+  if (!is_stalled) return {};
+  return fmt::format("no request has advanced for {} s or more",
+                     kStallReportDelay / std::chrono::seconds(1));
 }
 
 bool ProgressClock::RecordComputation(const RequestRecord& request,
                                       std::span<const CoordinatorView> views, Duration elapsed,
-                                      Clock& clock) const {
+                                      Clock& clock) {
   uint32_t position =
       request.answer.empty() ? 0 : request.spec.prompt.size() + request.answer.size();
   const GeneratorStatus* owner = FindOwnerStatus(request, views);
@@ -135,11 +156,15 @@ void ProgressClock::AdvanceAuditTime(const RequestRecord& request,
 
 // After a power cut, a long request may need more than the refusal timeout to reach its furthest
 // position again.
-void ProgressClock::DeductRecomputation(const JobProgress& job, Clock& clock) const {
+void ProgressClock::DeductRecomputation(const JobProgress& job, Clock& clock) {
+  const uint32_t position = job.computed_token_count;
+  if (std::exchange(clock.reported_position, position) > position && clock.recomputed_row_count > 0)
+    has_lost_recomputation_ = true;
   const uint32_t previous_count = std::exchange(clock.reported_row_count, job.pass_row_count);
   if (job.pass_row_count <= previous_count) return;
   const uint32_t row_count = job.pass_row_count - previous_count;
   clock.recomputed_row_count += row_count;
+  if (!has_lost_recomputation_) time_since_advance_ = {};
   if (clock.recomputed_row_count > kMaxRecomputationCount * clock.furthest_position) return;
   clock.stalled_time -= std::min(clock.stalled_time, row_count * options_.max_prefill_token_time);
 }

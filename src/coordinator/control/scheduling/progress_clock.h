@@ -26,6 +26,9 @@ class ProgressClock {
 
   // Whether the stalled time requires the request's refusal.
   bool HasTimedOut(const std::string& id) const;
+  // Returns a pause reason if no request has advanced for 10 s, although one has had its turn for
+  // 3 s; empty otherwise. Recomputed rows count as an advance until some are lost again.
+  std::string DescribeStall() const;
   // The time for which FindMaintenanceReason has applied.
   Duration GetMaintenanceTime(const std::string& id) const;
   // Returns what the store should have. It changes after each quarter of the refusal timeout that
@@ -42,7 +45,11 @@ class ProgressClock {
     Duration stalled_time{};
     // Since furthest_position advanced.
     uint32_t recomputed_row_count = 0;
+    uint32_t reported_position = 0;            // The last JobProgress::computed_token_count.
     uint32_t reported_row_count = UINT32_MAX;  // The last JobProgress::pass_row_count.
+    // With its turn, since it advanced. Unlike `stalled_time`, it has no deductions and is not
+    // stored.
+    Duration turn_time{};
     Duration maintenance_time{};
     ProgressCheckpoint checkpoint;    // The last stored one.
     Duration unsaved_prefill_time{};  // With its turn, since `checkpoint` changed.
@@ -58,8 +65,8 @@ class ProgressClock {
   Duration GetCheckpointInterval() const { return options_.refusal_timeout / 4; }
   // Returns whether `request` has a new furthest position.
   bool RecordComputation(const RequestRecord& request, std::span<const CoordinatorView> views,
-                         Duration elapsed, Clock& clock) const;
-  void DeductRecomputation(const JobProgress& job, Clock& clock) const;
+                         Duration elapsed, Clock& clock);
+  void DeductRecomputation(const JobProgress& job, Clock& clock);
   AuditActivity RecordAuditReports(const StationState& state);
   void AdvanceAuditTime(const RequestRecord& request, std::span<const CoordinatorView> views,
                         const AuditActivity& activity, Duration elapsed, Clock& clock) const;
@@ -67,6 +74,8 @@ class ProgressClock {
   const RequestLogOptions& options_;
   std::map<std::string, Clock> clocks_;    // By request id.
   bool has_any_request_advanced_ = false;  // In the last call of AdvanceTime.
+  Duration time_since_advance_{};          // Of any request; see DescribeStall.
+  bool has_lost_recomputation_ = false;    // Since any request had a new furthest position.
   // Of the withheld foreground requests in that call, by request id and coordinator id.
   std::map<std::string, std::map<uint32_t, AuditReport>> audit_reports_;
 };

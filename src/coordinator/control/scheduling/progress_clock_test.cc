@@ -45,6 +45,39 @@ class ProgressClockTest : public RequestLogTest {
   JobProgress job_;
 };
 
+TEST_F(ProgressClockTest, StationReportsAPauseFromTheSecondRecomputation) {
+  StartPrompt();
+  ComputeRows(0, 1000);
+  ComputeRows(0, 950);
+  EXPECT_EQ(GetLog(1).GetStationStatus().pause_reason, "");
+  ComputeRows(0, 950);
+  EXPECT_THAT(GetLog(1).GetStationStatus().pause_reason, ::testing::HasSubstr("has advanced"));
+  ComputeRows(950, 1050);
+  EXPECT_EQ(GetLog(1).GetStationStatus().pause_reason, "");
+}
+
+TEST_F(ProgressClockTest, RequestWithoutItsTurnIsNoPauseOfTheStation) {
+  StartPrompt();
+  job_.has_turn = false;
+  ReportProgress(30);
+  EXPECT_EQ(GetLog(1).GetStationStatus().pause_reason, "");
+}
+
+TEST_F(ProgressClockTest, CoordinatorWithoutTheStoreDoesNotHideThePauseOfAQueuedRequest) {
+  options_.max_jobs_per_owner = 1;
+  StartStation();
+  const uint32_t leader_id = *store_->GetLeader();
+  const uint32_t storeless_id = (leader_id + 1) % 3;
+  store_->SetMemberPaused(storeless_id, true);
+  RunFor(5);
+  SetPauseReason("too few devices are ready");
+  GetGenerator(storeless_id).status.pause_reason.clear();
+  RunFor(2);
+  for (int count = 0; count < 3; ++count) OpenStream(leader_id, SubmitRequest(leader_id, spec_));
+  RunFor(2);
+  for (const Stream& stream : streams_) EXPECT_EQ(stream.pause_reason, "too few devices are ready");
+}
+
 TEST_F(ProgressClockTest, PromptIsRefusedOnlyWhenItStopsAdvancingInItsTurn) {
   StartPrompt();
   ComputeRows(0, 1500);

@@ -42,10 +42,6 @@ void Committer::CommitTransaction(store::Transaction transaction) {
   loop_.ScheduleTask(kCheckInterval, attempt_guard_->WrapCallback([this] { CheckAttempt(); }));
 }
 
-Duration Committer::GetAttemptAge() const {
-  return attempt_guard_ ? loop_.GetTime() - attempt_start_time_ : Duration();
-}
-
 void Committer::CheckAttempt() {
   // etcd drops a proposal that it forwarded to a dead leader, and reports it only after seconds.
   if (mirror_.GetTerm() > attempt_term_ || loop_.GetTime() >= attempt_deadline_) {

@@ -19,8 +19,6 @@ class Committer {
             EventLoop::Task on_idle);
 
   bool IsIdle() const { return !attempt_guard_ && mirror_.IsLoaded(); }
-  // Returns zero without an attempt in flight.
-  Duration GetAttemptAge() const;
   // Requires IsIdle. Does nothing if `transaction` has no writes.
   void CommitTransaction(store::Transaction transaction);
   // Returns, once, the error with which the store has rejected the last transaction for its

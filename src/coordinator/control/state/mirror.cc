@@ -202,6 +202,8 @@ void Mirror::StartPageRead(size_t range_index) {
     if (!page.IsOk()) return HandleFeedError(page.GetStatus());
     KeyRange& range = load_->ranges[range_index];
     range.read.reset();
+    // The read is linearizable, so a reload whose pages arrive has access to the store.
+    if (unconfirmed_since_ && !is_cut_off_) unconfirmed_since_ = loop_.GetTime();
     if (!load_->page_revision) {
       load_->content.revision = page->revision;
       StartWatch(page->revision + 1);
