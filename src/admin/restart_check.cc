@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/station_client.h"
+#include "coordinator/control/state/cluster_version.h"
 #include "coordinator/control/state/maintenance_record.h"
 #include "store/key_value_store.h"
 
@@ -127,6 +128,11 @@ bool StatusNode::IsServing(const Json& status) const {
   return state == "ready" || state == "impaired" || state == "rebuilding" || state == "probation";
 }
 
+bool StatusNode::NeedsUpgrade(const Json& status) const {
+  return GetState(status) == "recovering" &&
+         client::GetText(GetEntry(status), "reason").ends_with(coordinator::kUpgradeAdvice);
+}
+
 bool StatusNode::IsDrained(const Json& status) const {
   return GetMember(GetEntry(status), "is_drained") == true;
 }
@@ -169,7 +175,11 @@ std::string FindStoreObstacle(const Json& status, size_t coordinator_id) {
   const size_t voter_count = store::GetVoterCount(coordinators.size());
   for (size_t id = 0; coordinator_id < voter_count && id < voter_count; ++id) {
     const std::string state = coordinators.at(id).at("state");
-    if (id != coordinator_id && (state == "unavailable" || state == "recovering")) {
+    // Both members vote, and neither coordinator leaves this state without a restart.
+    const bool do_both_need_upgrade = StatusNode{true, id}.NeedsUpgrade(status) &&
+                                      StatusNode{true, coordinator_id}.NeedsUpgrade(status);
+    if (id != coordinator_id && !do_both_need_upgrade &&
+        (state == "unavailable" || state == "recovering")) {
       return fmt::format("the store would lose its majority, because coordinator {} is {}", id,
                          state);
     }

@@ -19,6 +19,9 @@ struct StatusNode {
   bool IsInContact(const Json& status) const;
   // Whether a device takes part in rounds, or a coordinator can own requests.
   bool IsServing(const Json& status) const;
+  // Whether a coordinator only lacks the store because its program is too old for it. A problem of
+  // its etcd member would replace that reason.
+  bool NeedsUpgrade(const Json& status) const;
   // IsServing can be true for a drained coordinator.
   bool IsDrained(const Json& status) const;
 

@@ -7,6 +7,7 @@
 
 #include "admin/drain.h"
 #include "admin/progress_wait.h"
+#include "base/version.h"
 #include "coordinator/control/state/cluster_version.h"
 
 namespace codedlm::admin {
@@ -15,8 +16,6 @@ namespace {
 // An obstacle that lasts this long while no node recovers will not end by itself. Devices reconnect
 // to a restarted coordinator within this time.
 constexpr Duration kUpgradeSettleTime = std::chrono::seconds(8);
-
-constexpr const char* kMinRollingVersion = "0.5.0";
 
 std::string GetNodeText(const Json& status, StatusNode node, std::string_view key) {
   return client::GetText(node.GetEntry(status), key);
@@ -77,21 +76,23 @@ class RollingUpgrade {
 
   Status CheckVersions() const {
     for (const StatusNode node : ListStatusNodes(status_)) {
+      if (GetState(node) == "excluded") continue;  // Its board can report any version.
       const std::string version = GetNodeText(status_, node, "version");
       if (strverscmp(version.c_str(), options_.version.c_str()) > 0) {
         return MakeError(StatusCode::kInvalidArgument,
                          "{} has version {}, and a downgrade to {} is not supported",
                          node.GetName(), version, options_.version);
       }
+      if (!node.is_coordinator || !node.IsInContact(status_) || !IsBeforeMinRollingVersion(version))
+        continue;
       // After the raise of the cluster version, an earlier coordinator cannot load the store.
-      if (node.is_coordinator && node.IsInContact(status_) &&
-          strverscmp(version.c_str(), kMinRollingVersion) < 0 &&
-          GetClusterVersion(status_) == coordinator::kClusterVersion4) {
-        return MakeError(StatusCode::kInvalidArgument,
-                         "{} has a version before {}, which cannot run beside {}; stop the nodes "
-                         "of all boards, install the package on each, and then start them",
-                         node.GetName(), kMinRollingVersion, options_.version);
-      }
+      const bool is_raised = GetClusterVersion(status_) > coordinator::kClusterVersion4;
+      if (is_raised && FindStoreObstacle(status_, node.id).empty()) continue;
+      return MakeError(
+          StatusCode::kInvalidArgument,
+          "{} has a version before {}, which cannot run beside {}; {}", node.GetName(),
+          kMinRollingVersion, options_.version,
+          is_raised ? "install the package on its board with apt" : kOfflineUpgradeSteps);
     }
     return {};
   }

@@ -7,6 +7,7 @@
 
 #include "admin/progress_wait.h"
 #include "admin/update_check.h"
+#include "base/version.h"
 #include "station/config_parser.h"
 #include "station/cooperative_registry.h"
 
@@ -50,28 +51,30 @@ Result<File> LockStationDirectory(const station::StationDirectory& directory) {
 
 Result<std::vector<SpecReply>> FetchSpecReplies(const station::StationDirectory& directory,
                                                 const std::vector<station::StationSpec>& specs) {
-  std::map<std::string, std::future<Result<SpecReply>>> calls;  // By URL and certificate.
+  // By URL and certificate.
+  std::map<std::pair<std::string, std::string>, std::future<Result<SpecReply>>> calls;
   for (const station::StationSpec& spec : specs) {
     CODEDLM_ASSIGN_OR_RETURN(client::StationClient client,
                              client::StationClient::CreateForOperator(directory, spec));
     for (size_t index = 0; index < client.GetUrlCount(); ++index, client.SelectNextCoordinator()) {
-      auto& call = calls[net::FormatServerUrl(client.GetCurrentUrl()) +
-                         spec.coordinator_options["https_certificate_file"].value_or("")];
+      auto& call = calls[{net::FormatServerUrl(client.GetCurrentUrl()),
+                          spec.coordinator_options["https_certificate_file"].value_or("")}];
       if (!call.valid()) call = std::async(std::launch::async, FetchSpecReply, client);
     }
   }
   std::vector<SpecReply> replies;
-  bool has_legacy_coordinator = false;
-  for (auto& [url, call] : calls) {
+  std::string legacy_url;
+  for (auto& [key, call] : calls) {
     Result<SpecReply> reply = call.get();
-    has_legacy_coordinator |= reply.GetStatus().GetCode() == StatusCode::kNotFound;
+    if (reply.GetStatus().GetCode() == StatusCode::kNotFound) legacy_url = key.first;
     // A coordinator that version 0.1.0 has enrolled has no station.toml, and so no first spec.
     if (reply.IsOk() && !reply->record.content.station_toml.empty())
       replies.push_back(*std::move(reply));
   }
-  if (replies.empty() && has_legacy_coordinator) {
+  if (replies.empty() && !legacy_url.empty()) {
     return MakeError(StatusCode::kNotFound,
-                     "the coordinators have version 0.4.0 or earlier; upgrade the station first");
+                     "the coordinator at {} has a version before {}; first {}", legacy_url,
+                     kMinRollingVersion, kOfflineUpgradeSteps);
   }
   std::ranges::stable_sort(replies, std::greater(), [](const SpecReply& reply) {
     return std::tuple(reply.has_store, reply.record.generation,

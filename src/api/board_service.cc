@@ -73,6 +73,7 @@ Result<std::vector<coordinator::AdmissionRecord>> BoardService::PlanApproval(
                            request.node ? request.node->id : policy.ChooseSlot(board.serial));
   std::vector<coordinator::AdmissionRecord> admissions;
   if (request.node && request.node->role == net::NodeRole::kCoordinator) {
+    CODEDLM_RETURN_IF_ERROR(CheckCanJoinStore(board.key_fingerprint, id));
     CODEDLM_ASSIGN_OR_RETURN(
         admissions.emplace_back(),
         policy.PlanApproval(*request.node, GetIssuedGeneration(policy, *request.node), board.serial,
@@ -103,6 +104,7 @@ Result<coordinator::SpareRecord> BoardService::PlanSpare(
       static_cast<uint32_t>(std::ranges::count(policy.admissions, board.key_fingerprint,
                                                &coordinator::AdmissionRecord::key_fingerprint))};
   for (uint32_t id = 0; const station::NodeCertificates& certificates : coordinator_certificates) {
+    CODEDLM_RETURN_IF_ERROR(CheckCanJoinStore(board.key_fingerprint, id));
     spare.coordinator_approvals.push_back(
         {.is_coordinator = true,
          .node_id = id,
@@ -129,7 +131,16 @@ bool BoardService::CanReplaceCoordinator(const AdmissionPolicy& policy,
   const coordinator::AdmissionRecord& approval = spare.coordinator_approvals[id];
   const auto chain = station::ParseCertificates(approval.certificate);
   return approval.generation > policy.GetGeneration(GetAdmittedNode(approval)) && chain.IsOk() &&
-         station::ListsHost(*chain->front(), config_.coordinators[id].host);
+         station::ListsHost(*chain->front(), config_.coordinators[id].host) &&
+         CheckCanJoinStore(spare.key_fingerprint, id).IsOk();
+}
+
+Status BoardService::CheckCanJoinStore(const std::string& key_fingerprint, uint32_t id) const {
+  const std::vector<station::ReportingBoard> boards = ListBoards();
+  const auto board =
+      std::ranges::find(boards, key_fingerprint, &station::ReportingBoard::key_fingerprint);
+  if (board == boards.end()) return {};
+  return station::CheckBoardCanJoinStore(*board, id, config_.coordinators.size(), boards);
 }
 
 Result<std::vector<coordinator::AdmissionRecord>> BoardService::PlanTakeover(

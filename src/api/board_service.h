@@ -70,6 +70,7 @@ class BoardService {
                                                           const station::ReportingBoard& board,
                                                           uint32_t slot,
                                                           const std::string& reason) const;
+  Status CheckCanJoinStore(const std::string& key_fingerprint, uint32_t id) const;
   Status CheckCoordinatorCertificates(const coordinator::AdmissionRecord& admission) const;
   Result<proto::EnrollmentReply> MakeReply(const station::ReportingBoard& board);
   Result<proto::EnrollmentReply> MakeReplyWithoutStore(const station::ReportingBoard& board,

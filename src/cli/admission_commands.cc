@@ -219,9 +219,13 @@ Status WaitForRecovery(client::StationClient& client, station::StationInstaller&
     CODEDLM_ASSIGN_OR_RETURN(const Json status, admin::FetchBestStatus(client));
     if (!node.IsInContact(status)) return fmt::format("waiting for {} to start", node.GetName());
     // This route needs the store.
-    if (node.GetState(status) != "recovering" &&
+    if ((node.GetState(status) != "recovering" || node.NeedsUpgrade(status)) &&
         client.FetchJsonOnce({.path = "/v1/boards"}).IsOk()) {
       fmt::print("The store runs again. New coordinators now copy the model.\n");
+      if (node.NeedsUpgrade(status)) {
+        fmt::print("The board of {} has version {}, and serves only after `codedlm upgrade`.\n",
+                   node.GetName(), client::GetText(node.GetEntry(status), "version"));
+      }
       return std::string();
     }
     for (const Json& other : status.at("coordinators")) {
@@ -253,14 +257,17 @@ Status ApproveWithoutStore(client::StationClient& client, const ApprovalArgument
               "the station's store does not answer, so this computer must approve the board"));
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, station.ReadEnrolledSpec());
   CODEDLM_RETURN_IF_ERROR(station.CheckNodeExists(spec, name));
-  std::vector<station::ReportingBoard> boards = installer.DiscoverBoards();
+  const std::vector<station::ReportingBoard> all_boards = installer.DiscoverBoards();
   const admin::StatusNode node{true, name.id};
   if (status.IsOk() && node.IsInContact(*status)) {
     return MakeError(StatusCode::kConflict, "{} is running; name a coordinator that is broken",
                      node.GetName());
   }
+  std::vector<station::ReportingBoard> boards = all_boards;
   std::erase_if(boards, [](const station::ReportingBoard& board) { return !board.nodes.empty(); });
   CODEDLM_ASSIGN_OR_RETURN(const auto board, station::FindBoard(boards, arguments.board_name));
+  CODEDLM_RETURN_IF_ERROR(
+      station::CheckBoardCanJoinStore(board, name.id, spec.coordinators.size(), all_boards));
   CODEDLM_RETURN_IF_ERROR(ConfirmApproval(
       client, arguments, board.serial,
       fmt::format(

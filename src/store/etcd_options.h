@@ -24,6 +24,7 @@ struct EtcdOptions {
   net::TlsCredentials credentials;
   std::filesystem::path directory;  // Used by the store only; created if missing.
   std::string executable = "etcd";  // Looked up in PATH.
+  uint32_t minor_version = 0;       // Of `executable`. EtcdStore::Create sets it.
   std::chrono::milliseconds election_timeout{500};
   // All voters together start after this time even if too few devices have confirmed their disks.
   std::chrono::milliseconds witness_timeout{20000};

@@ -39,16 +39,25 @@ std::vector<std::string> BuildEnvironment() {
 
 }  // namespace
 
-Status CheckEtcdVersion(const std::string& executable) {
+Result<uint32_t> ReadEtcdMinorVersion(const std::string& executable) {
   CODEDLM_ASSIGN_OR_RETURN(const std::string output,
                            ReadProcessOutput({executable, "--version"}, BuildEnvironment()));
   const std::string line = output.substr(0, output.find('\n'));
   const std::regex supported(R"(etcd Version: 3\.(4\.(2[3-9]|[3-9]\d)|5\.\d+))");
-  if (std::regex_match(line, supported)) return {};
+  if (std::regex_match(line, supported)) return line.starts_with("etcd Version: 3.4") ? 4U : 5U;
   return MakeError(StatusCode::kInvalidArgument,
                    "{} reports '{}', but only etcd 3.4 from 3.4.23 and etcd 3.5 are supported; "
                    "install one of them, or set etcd_executable",
                    executable, line);
+}
+
+Status CheckEtcdCanJoin(uint32_t minor_version, const std::vector<uint32_t>& member_versions) {
+  const uint32_t cluster_version = member_versions.empty() ? 0 : std::ranges::min(member_versions);
+  if (minor_version == 0 || minor_version >= cluster_version) return {};
+  return MakeError(StatusCode::kConflict,
+                   "its etcd 3.{0} cannot join the other voters' etcd 3.{1}; install etcd 3.{1} on "
+                   "its board, and reboot that",
+                   minor_version, cluster_version);
 }
 
 std::string MakeMemberName(uint32_t coordinator_id) {

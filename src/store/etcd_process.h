@@ -13,8 +13,12 @@
 
 namespace codedlm::store {
 
-// Fails unless `executable` is a version whose options and log format this module knows. It blocks.
-Status CheckEtcdVersion(const std::string& executable);
+// Returns the 5 of etcd 3.5. Fails unless `executable` is a version whose options and log format
+// this module knows. It blocks.
+Result<uint32_t> ReadEtcdMinorVersion(const std::string& executable);
+// Fails if `minor_version` is below all of `member_versions`: the cluster then has their version,
+// and refuses the new member. A version of 0 is unknown.
+Status CheckEtcdCanJoin(uint32_t minor_version, const std::vector<uint32_t>& member_versions);
 std::string MakeMemberName(uint32_t coordinator_id);
 std::string MakePeerUrl(const EtcdAddress& address);
 // Returns the host at which this process reaches its own member.

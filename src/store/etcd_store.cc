@@ -429,7 +429,7 @@ Result<std::unique_ptr<EtcdStore>> EtcdStore::Create(EtcdOptions options, net::A
     CODEDLM_RETURN_IF_ERROR(executable.GetStatus().AddContext(
         "install the etcd-server package, or set etcd_executable"));
     options.executable = *executable;
-    CODEDLM_RETURN_IF_ERROR(CheckEtcdVersion(options.executable));
+    CODEDLM_ASSIGN_OR_RETURN(options.minor_version, ReadEtcdMinorVersion(options.executable));
     CODEDLM_RETURN_IF_ERROR(CreateDirectories(options.directory));
   }
   CODEDLM_ASSIGN_OR_RETURN(auto clients, CreateClients(options, loop));

@@ -305,7 +305,7 @@ TEST(EtcdProcessTest, RefusesAnUnsupportedVersion) {
     const std::filesystem::path executable = directory.GetPath() / version;
     std::ofstream(executable) << "#!/bin/sh\necho etcd Version: " << version << "\necho Git SHA\n";
     std::filesystem::permissions(executable, std::filesystem::perms::owner_all);
-    return CheckEtcdVersion(executable);
+    return ReadEtcdMinorVersion(executable).GetStatus();
   };
   for (const std::string version : {"3.4.23", "3.4.42", "3.5.0", "3.5.16"})
     EXPECT_TRUE(check_version(version).IsOk()) << version;

@@ -231,7 +231,20 @@ MemberAction DecideStart(const MemberSnapshot& snapshot) {
           .only_peer_id = PlanRun(snapshot)->only_peer_id};
 }
 
+// Returns why etcd would refuse this voter as a new member; empty if it would not.
+std::string FindJoinObstacle(const MemberSnapshot& snapshot) {
+  const proto::MemberState& own = snapshot.GetOwnState();
+  std::vector<uint32_t> member_versions;
+  for (const proto::MemberState* voter : snapshot.voters) {
+    if (voter != nullptr && voter != &own && voter->has_data())
+      member_versions.push_back(voter->etcd_minor_version());
+  }
+  return CheckEtcdCanJoin(own.etcd_minor_version(), member_versions).GetMessage();
+}
+
 MemberAction DecideJoin(const MemberSnapshot& snapshot) {
+  if (std::string obstacle = FindJoinObstacle(snapshot); !obstacle.empty())
+    return MakeWait(std::move(obstacle));
   const uint64_t token = snapshot.GetOwnState().join_token();
   for (const proto::MemberState* voter : snapshot.voters) {
     if (voter != nullptr && token != 0 && voter->admission().join_token() == token)
@@ -270,7 +283,8 @@ MemberAction DecideStoppedMember(const MemberSnapshot& snapshot) {
   // A voter whose removal would end the quorum restarts instead. A stuck one first waits, so that
   // the leader loses its quorum, and forgets how far this log matched its own.
   const bool is_replaceable =
-      own.marker() == 0 || AreOthersVoting(snapshot.voters, snapshot.options.coordinator_id);
+      own.marker() == 0 || (AreOthersVoting(snapshot.voters, snapshot.options.coordinator_id) &&
+                            FindJoinObstacle(snapshot).empty());
   const bool awaits_replacement = snapshot.time < snapshot.replacement_deadline;
   if (is_replaceable && HasLeader(snapshot.voters) && (awaits_replacement || IsDataSuspected(own)))
     return DecideJoin(snapshot);
@@ -300,7 +314,9 @@ MemberAction DecideRunningMember(const MemberSnapshot& snapshot) {
     return {kStop, std::string(cause)};
   if (snapshot.time - snapshot.healthy_time > snapshot.options.stuck_timeout)
     return {kStopForReplacement, "it does not follow the leader"};
-  if (own.is_damaged() && MayReplaceDamagedMember(snapshot.voters, snapshot.options.coordinator_id))
+  if (own.is_damaged() &&
+      MayReplaceDamagedMember(snapshot.voters, snapshot.options.coordinator_id) &&
+      FindJoinObstacle(snapshot).empty())
     return {kStopForReplacement, "its content is damaged or differs from the others'"};
   // After a loss, a forced cluster's database can hold writes that its log lacks. After a restart
   // the log begins at a snapshot, so new members copy the database instead of replaying the log.
@@ -325,6 +341,10 @@ MemberAction DecideProgress(const MemberSnapshot& snapshot, bool is_lost) {
   if (proposal.kind == kProposeEpoch) return proposal;
   MemberAction action =
       own.is_running() ? DecideRunningMember(snapshot) : DecideStoppedMember(snapshot);
+  if (own.is_damaged() || IsDataSuspected(own)) {
+    if (const std::string obstacle = FindJoinObstacle(snapshot); !obstacle.empty())
+      action.wait_reason = "this disk's data must be copied again, but " + obstacle;
+  }
   if (proposal.wait_reason) action.wait_reason = proposal.wait_reason;
   return action;
 }

@@ -15,6 +15,19 @@ using ::testing::Key;
 
 class MemberSupervisorTest : public RecoveryTest {
  protected:
+  // The installed etcd still runs, and only reports `version`.
+  void RestartWithEtcdVersion(uint32_t id, const std::string& version) {
+    StopCoordinator(id);
+    const std::string executable = fmt::format("{}-etcd-{}", GetDisk(id).string(), version);
+    const std::string script = fmt::format(
+        "#!/bin/sh\n[ \"$1\" = --version ] && exec echo etcd Version: {}\nexec {} \"$@\"\n",
+        version, FindExecutable("etcd")->string());
+    ASSERT_TRUE(WriteFileAtomically(executable, {ViewBytes(script)}).IsOk());
+    std::filesystem::permissions(executable, std::filesystem::perms::owner_all);
+    coordinators_[id].options.executable = executable;
+    StartCoordinator(id);
+  }
+
   // The key of a write in etcd's database: two big-endian integers around an underscore.
   static std::string EncodeRevisionKey(Revision revision, char write_index) {
     std::string key(17, '\0');
@@ -287,6 +300,23 @@ TEST_F(MemberSupervisorTest, ReportedDivergenceOutlastsARestart) {
   ASSERT_TRUE(WaitForReason(0, "is damaged"));
   ExpectNoAccess(0);
   StartCoordinator(2);
+  WaitForReplacement(0, member_id);
+}
+
+TEST_F(MemberSupervisorTest, VoterWithTheOldestEtcdIsNeitherRemovedNorAdmitted) {
+  StartClusterWithKeys();
+  const uint64_t member_id = ReadMemberId(0);
+  for (uint32_t id = 0; id < 3; ++id) RestartWithEtcdVersion(id, id == 0 ? "3.4.23" : "3.5.16");
+  for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
+  GetStore(0).ReportDivergence();
+  ASSERT_TRUE(WaitForReason(0, "must be copied again, but its etcd 3.4 cannot join"));
+  EXPECT_EQ(ReadMemberId(0), member_id);
+
+  StopCoordinator(0);
+  WipeDisk(0);
+  StartCoordinator(0);
+  ASSERT_TRUE(WaitForReason(0, "install etcd 3.5 on its board"));
+  RestartWithEtcdVersion(0, "3.5.0");
   WaitForReplacement(0, member_id);
 }
 

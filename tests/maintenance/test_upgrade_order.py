@@ -138,8 +138,8 @@ def make_upgrade_command(station, directory, ssh_program):
     return [*command, "--url", station.urls[0], "--api-key", "key"]
 
 
-def run_upgrade(station, directory):
-    command = make_upgrade_command(station, directory, "true")
+def run_upgrade(station, directory, *options):
+    command = [*make_upgrade_command(station, directory, "true"), *options]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as upgrade:
         for line in upgrade.stderr:
             if line.startswith("upgrading "):
@@ -179,6 +179,49 @@ def test_upgrade_from_an_unsupported_version_changes_nothing(station, tmp_path, 
     with pytest.raises(LoadToolError, match=f"no board was changed.*{message}"):
         run_command(*make_upgrade_command(station, tmp_path, "false"))
     assert (station.events, station.drained_ids) == ([], set())
+
+
+def override_entries(station, list_name, node_ids, **members):
+    """These nodes report `members` until they are upgraded. The cluster version is raised."""
+
+    def format_status(coordinator_id):
+        status = MockStation.format_status(station, coordinator_id)
+        for node_id in node_ids:
+            if f"{list_name[:-1]} {node_id}" not in station.upgraded_names:
+                status[list_name][node_id].update(members)
+        return status | {"cluster_version": 6}
+
+    station.format_status = format_status
+
+
+def test_two_voters_that_are_too_old_for_the_store_do_not_block_each_other(station, tmp_path):
+    station.upgraded_names = {"coordinator 0", *list_device_names(0)}
+    reason = "and this program supports version 5; upgrade this coordinator"
+    override_entries(station, "coordinators", [1, 2], state="recovering", reason=reason)
+    with pytest.raises(LoadToolError, match="coordinator 1 is recovering"):
+        run_drain(station, "--coordinator", 0)
+    run_upgrade(station, tmp_path, "--timeout-seconds", "20")
+    assert station.events == [["coordinator 1"], ["coordinator 2"]]
+
+
+@pytest.mark.parametrize(
+    ("version", "message"),
+    [("0.5.0", "coordinator 2 is recovering"), ("0.4.0", "coordinator 1 has.*on its board")],
+)
+def test_two_voters_that_may_not_vote_are_not_restarted(station, tmp_path, version, message):
+    station.upgraded_names = {"coordinator 0", *list_device_names(0)}
+    members = {"state": "recovering", "reason": "copying the store", "version": version}
+    override_entries(station, "coordinators", [1, 2], **members)
+    with pytest.raises(LoadToolError, match=message):
+        run_command(*make_upgrade_command(station, tmp_path, "true"), "--timeout-seconds", 0)
+    assert station.drained_ids == set()
+
+
+def test_version_of_an_excluded_device_does_not_block_an_upgrade(station, tmp_path):
+    station.upgraded_names = {*COORDINATOR_NAMES, *list_device_names(2)}
+    override_entries(station, "devices", [0], state="excluded", version="invalid")
+    run_upgrade(station, tmp_path)
+    assert station.events == [["device 1"]]
 
 
 def test_upgrade_fails_while_the_cluster_version_is_not_raised(station, tmp_path):

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/link_monitor.h"
+#include "base/version.h"
 #include "store/key_value_store.h"
 
 namespace codedlm::coordinator {
@@ -98,6 +99,10 @@ void CheckDeviceState(const DeviceReport& report, uint32_t shard_count, const No
   } else if (report.state == DeviceState::kProbation) {
     node.AddReason("device_probation",
                    "has sent a wrong share, and serves on probation because the station needs it");
+  } else if (report.state == DeviceState::kUnavailable && !report.board.version.empty() &&
+             IsBeforeMinRollingVersion(report.board.version)) {
+    node.AddReason("node_down", fmt::format("has the unsupported version {}; run 'codedlm upgrade'",
+                                            report.board.version));
   } else if (report.state == DeviceState::kUnavailable) {
     // There is a round trip only while the device answers pings.
     node.AddReason("node_down", report.round_trip ? "answers, but is not usable; check its version"

@@ -87,6 +87,14 @@ TEST_F(StationHealthTest, RebuildingDeviceCountsOnceItHasAllShards) {
   EXPECT_EQ(GetHealth().device_margin, 4);
 }
 
+TEST_F(StationHealthTest, NamesTheVersionOfAnUnsupportedDevice) {
+  status_.devices[3].state = DeviceState::kUnavailable;
+  status_.devices[3].board.version = "0.4.0";
+  ExpectHealth(HealthLevel::kDegraded, {"node_down:device-3"});
+  EXPECT_THAT(GetHealth().reasons.at(0).message,
+              ::testing::HasSubstr("version 0.4.0; run 'codedlm upgrade'"));
+}
+
 TEST_F(StationHealthTest, NamesEachReadingBeyondItsLimit) {
   status_.coordinators[0].board.disk_free_bytes = 0;
   ++*status_.coordinators[1].board.disk_sync_microseconds;

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/backoff.h"
+#include "base/version.h"
 #include "coordinator/rounds/tick.h"
 #include "protocol/board_codec.h"
 #include "protocol/frames.h"
@@ -188,7 +189,11 @@ DeviceState DevicePool::GetDeviceState(uint32_t slot) const {
   // Such a device answers pings, but will never load its shards for this coordinator.
   const bool has_other_protocol = !device.status.has_all_shards() &&
                                   device.status.protocol_version() != protocol::kProtocolVersion;
-  if (!is_usable || tick_ < device.suspension_end_tick || has_other_protocol)
+  // Such a device refuses the hello of a model that its release does not know.
+  const std::string& version = device.status.board().version();
+  const bool is_too_old = device.status.loaded_shard_count() == 0 && !version.empty() &&
+                          IsBeforeMinRollingVersion(version);
+  if (!is_usable || tick_ < device.suspension_end_tick || has_other_protocol || is_too_old)
     return DeviceState::kUnavailable;
   return coding::HasSlot(ready_slots_, slot) ? DeviceState::kReady : DeviceState::kRebuilding;
 }

@@ -674,5 +674,20 @@ TEST(RoundRepliesTest, KeepsNoPieceOfAReplyThatRepeatsOne) {
   EXPECT_THAT(replies.GetPieces(0), IsEmpty());
 }
 
+TEST_F(RoundRunnerTest, DeviceOfAnUnsupportedReleaseIsUnavailableWithoutShards) {
+  const auto report_status = [this](const char* version, uint32_t shard_count) {
+    proto::DeviceMessage message;
+    message.mutable_status()->set_protocol_version(protocol::kProtocolVersion);
+    message.mutable_status()->set_loaded_shard_count(shard_count);
+    message.mutable_status()->mutable_board()->set_version(version);
+    transport_.SendMessage(0, message);
+    return devices_.MakeReport(0).state;
+  };
+  EXPECT_EQ(report_status("0.4.0", 0), DeviceState::kUnavailable);
+  EXPECT_EQ(report_status("0.4.0", 1), DeviceState::kRebuilding);
+  for (const char* version : {"0.5.0", "0.10.0", ""})
+    EXPECT_EQ(report_status(version, 0), DeviceState::kRebuilding) << version;
+}
+
 }  // namespace
 }  // namespace codedlm::coordinator

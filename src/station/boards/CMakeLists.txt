@@ -1,1 +1,1 @@
-codedlm_add_module(boards DEPENDS codedlm_http codedlm_net codedlm_station)
+codedlm_add_module(boards DEPENDS codedlm_http codedlm_net codedlm_station codedlm_store)

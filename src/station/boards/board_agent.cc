@@ -16,6 +16,7 @@
 #include "station/config_parser.h"
 #include "station/node_supervisor.h"
 #include "station/spec_record.h"
+#include "store/etcd_process.h"
 
 namespace codedlm::station {
 namespace {
@@ -161,6 +162,7 @@ class BoardAgent {
       server.report_time = {};
     }
     if (report_.nodes().empty()) {
+      ReportEtcdVersion();
       spdlog::info("board {} is blank, and searches for a station", report_.serial());
     }
     return {};
@@ -196,9 +198,17 @@ class BoardAgent {
     return {};
   }
 
+  // A coordinator reports a missing or unsupported etcd itself.
+  void ReportEtcdVersion() {
+    const Result<uint32_t> version = store::ReadEtcdMinorVersion(store::EtcdOptions().executable);
+    report_.set_etcd_minor_version(version.IsOk() ? *version : 0);
+  }
+
   Status ReadStationHosts(net::NodeRole role) {
     CODEDLM_ASSIGN_OR_RETURN(const toml::table config,
                              ReadTomlFile(directory_.GetConfigFile(role)));
+    if (role == net::NodeRole::kCoordinator && !config.contains("etcd_executable"))
+      ReportEtcdVersion();
     // The node's own parser is not used: a board whose node refuses its configuration must still
     // be able to receive a corrected one.
     for (size_t id = 0; config["coordinators"][id]; ++id) {

@@ -2,6 +2,9 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "store/etcd_process.h"
+#include "store/key_value_store.h"
+
 namespace codedlm::station {
 namespace {
 
@@ -94,6 +97,23 @@ std::vector<ReportingBoard> SelectMemberBoards(
     }
   }
   return members;
+}
+
+Status CheckBoardCanJoinStore(const ReportingBoard& board, uint32_t id, size_t coordinator_count,
+                              const std::vector<ReportingBoard>& boards) {
+  const size_t voter_count = store::GetVoterCount(coordinator_count);
+  if (id >= voter_count) return {};
+  const auto is_other_voter = [&](const ReportedNode& node) {
+    return node.name.role == net::NodeRole::kCoordinator && node.name.id < voter_count &&
+           node.name.id != id;
+  };
+  std::vector<uint32_t> voter_versions;
+  for (const ReportingBoard& other : boards) {
+    if (!other.is_coordinator_replaced && std::ranges::any_of(other.nodes, is_other_voter))
+      voter_versions.push_back(other.etcd_minor_version);
+  }
+  return store::CheckEtcdCanJoin(board.etcd_minor_version, voter_versions)
+      .AddContext(fmt::format("board {} cannot become coordinator {}", board.serial, id));
 }
 
 bool HasSpecFiles(const std::filesystem::path& coordinator_directory, const SpecRecord& record,

@@ -40,6 +40,7 @@ struct ReportingBoard {
   std::string rejected_revision;
   std::string rejection_reason;
   bool has_write_error = false;
+  uint32_t etcd_minor_version = 0;
 };
 
 // The boards that have recently reported to one enrollment server.
@@ -67,6 +68,11 @@ Result<ReportingBoard> FindBoard(const std::vector<ReportingBoard>& boards, std:
 std::vector<ReportingBoard> SelectMemberBoards(
     const StationSpec& spec, const std::map<uint32_t, uint32_t>& coordinator_generations,
     std::vector<ReportingBoard> boards);
+
+// Fails if `board`, as coordinator `id`, would have an older etcd than all other voters in
+// `boards`. etcd refuses such a member.
+Status CheckBoardCanJoinStore(const ReportingBoard& board, uint32_t id, size_t coordinator_count,
+                              const std::vector<ReportingBoard>& boards);
 
 // Whether `node` of `board` has the configuration of `record`.
 // `coordinator_directory` is as for MakeNodeFiles.

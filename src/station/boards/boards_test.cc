@@ -38,6 +38,23 @@ std::string DescribePlan(const std::vector<std::string>& serials, const BoardSel
   return text;
 }
 
+TEST(BoardRosterTest, NewVoterNeedsTheEtcdOfAtLeastOneOther) {
+  std::vector<ReportingBoard> boards = MakeBoards({"a", "b", "c", "d"});
+  for (uint32_t id = 0; id < boards.size(); ++id) {
+    boards[id].nodes = {{.name = {net::NodeRole::kCoordinator, id}}};
+    boards[id].etcd_minor_version = id < 2 ? 5 : 4;
+  }
+  const auto check_board = [&](uint32_t version, uint32_t id) {
+    const ReportingBoard spare{.serial = "spare", .etcd_minor_version = version};
+    return CheckBoardCanJoinStore(spare, id, boards.size(), boards).GetMessage();
+  };
+  EXPECT_THAT(check_board(4, 2), HasSubstr("board spare cannot become coordinator 2"));
+  EXPECT_EQ(check_board(5, 2), "");
+  EXPECT_EQ(check_board(0, 2), "");
+  EXPECT_EQ(check_board(4, 1), "");
+  EXPECT_EQ(check_board(4, 3), "");  // It does not vote.
+}
+
 TEST(SetupPlanTest, SelectsCoordinatorsByNameOrAddress) {
   EXPECT_EQ(DescribePlan({"a", "b", "c"}, {{"C"}}), "cab");
   EXPECT_EQ(DescribePlan({"a", "b", "c"}, {}, "10.0.0.1"), "bac");

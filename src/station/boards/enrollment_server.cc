@@ -96,7 +96,8 @@ class HttpEnrollmentServer final : public EnrollmentServer, private net::HttpHan
                          .is_starting = report.is_starting(),
                          .rejected_revision = report.rejected_revision(),
                          .rejection_reason = SanitizeReportText(report.rejection_reason()),
-                         .has_write_error = report.has_write_error()};
+                         .has_write_error = report.has_write_error(),
+                         .etcd_minor_version = report.etcd_minor_version()};
     for (const proto::BoardReport::InstalledNode& node : report.nodes()) {
       CODEDLM_ASSIGN_OR_RETURN(board.nodes.emplace_back(), VerifyNode(node, board));
     }

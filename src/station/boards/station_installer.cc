@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/version.h"
 #include "station/boards/host_addresses.h"
 #include "station/config_parser.h"
 #include "station/enrollment.h"
@@ -12,6 +13,14 @@ namespace {
 // Every board that is running has had two announcements, and time to report, after this long.
 constexpr Duration kDiscoveryDuration = std::chrono::seconds(3);
 constexpr Duration kInstallerCheckPeriod = std::chrono::milliseconds(250);
+
+// An agent before kMinRollingVersion never confirms the files of its coordinator.
+bool HasUnsupportedAgent(const ReportingBoard& board) {
+  return board.coordinator_config_digest.empty() &&
+         std::ranges::any_of(board.nodes, [](const ReportedNode& node) {
+           return node.name.role == net::NodeRole::kCoordinator;
+         });
+}
 
 }  // namespace
 
@@ -128,6 +137,7 @@ std::vector<ReportingBoard> StationInstaller::ListMemberBoards(const StationSpec
 Result<std::vector<proto::NodeFiles>> StationInstaller::MakeChangedFiles(
     const SpecRecord& record, const ReportingBoard& board) const {
   std::vector<proto::NodeFiles> files;
+  if (HasUnsupportedAgent(board)) return files;
   for (const ReportedNode& node : board.nodes) {
     if (HasSpecFiles(station_.GetTemplateDirectory(), record, board, node)) continue;
     NodeCertificates certificates = node.certificates;
@@ -162,7 +172,14 @@ Result<std::vector<proto::NodeFiles>> StationInstaller::MakeReleasedFiles(
 Status StationInstaller::CheckInstalledBoards() {
   const auto find_error = [this] {
     for (const ReportingBoard& board : server_->ListBoards()) {
-      if (board.error.empty() || !awaited_boards_.contains(board.key_fingerprint)) continue;
+      if (!awaited_boards_.contains(board.key_fingerprint)) continue;
+      if (HasUnsupportedAgent(board)) {
+        return MakeError(StatusCode::kInvalidArgument,
+                         "board {} at {} has a version before {}; install the package of {} on it "
+                         "with apt. It keeps its approval",
+                         board.serial, board.address, kMinRollingVersion, GetVersion());
+      }
+      if (board.error.empty()) continue;
       return MakeError(StatusCode::kInvalidArgument, "board {} at {} reports: {}", board.serial,
                        board.address, board.error);
     }

@@ -37,7 +37,7 @@ class StationInstaller {
   std::vector<ReportingBoard> ListMemberBoards(const StationSpec& spec) const;
   // From now on, the boards that the rollout of `record` has released get its files.
   void ServeRollout(SpecRecord record) { rollout_record_ = std::move(record); }
-  // Returns the error of a board that has installed files, and reports that its nodes cannot run.
+  // Returns the error of a board that has installed files, but cannot run its nodes.
   Status CheckInstalledBoards();
 
   // Answers boards until `check` succeeds, and returns its last result.

@@ -14,6 +14,9 @@ inline constexpr uint32_t kClusterVersion6 = 6;
 // This program raises the store to this version, and refuses a store of a higher one.
 inline constexpr uint32_t kMaxClusterVersion = kClusterVersion6;
 
+// Ends the reason of a coordinator whose program is too old for the store. Later releases read it.
+inline constexpr const char* kUpgradeAdvice = "upgrade this coordinator";
+
 struct ClusterVersionRecord {
   bool IsMigrating() const { return version < target_version; }
   bool operator==(const ClusterVersionRecord&) const = default;

@@ -183,9 +183,8 @@ Result<ClusterVersionRecord> DecodeClusterVersion(const store::KeyChange& change
   CODEDLM_ASSIGN_OR_RETURN(const auto value, DecodeValue<proto::ClusterVersionValue>(change));
   if (value.target_version() > kMaxClusterVersion) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "the store has cluster version {}, and this program supports version {}; "
-                     "upgrade this coordinator",
-                     value.target_version(), kMaxClusterVersion);
+                     "the store has cluster version {}, and this program supports version {}; {}",
+                     value.target_version(), kMaxClusterVersion, kUpgradeAdvice);
   }
   return ClusterVersionRecord{value.version(), value.target_version(), value.migration_count()};
 }
