@@ -126,7 +126,8 @@ def test_only_the_directory_accepts_a_loss_and_a_lost_key_change_is_restored(net
         def fetch_loss():
             with suppress(*CONNECTION_ERRORS):
                 client = network.connect_client(key=sign_operator_token(network))
-                return client.fetch_json(f"{path}/revision")
+                is_reported = "was confirmed" in client.fetch_text("/v1/status")
+                return is_reported and client.fetch_json(f"{path}/revision")
 
         return wait_until(fetch_loss, "the coordinator reports a loss")["revision"]
 
@@ -137,12 +138,12 @@ def test_only_the_directory_accepts_a_loss_and_a_lost_key_change_is_restored(net
     network.check_key_is_refused(previous_key, 0)
     network.run_on_station("key", "create", "ana")
 
-    lose_writes(lambda: network.run_on_station("key", "revoke", "ana"))
+    second_revision = lose_writes(lambda: network.run_on_station("key", "revoke", "ana"))
     client = network.connect_client(key=sign_operator_token(network))
     headers = {"X-Expected-Revision": str(first_revision)}
     with client.send_request("POST", path, headers=headers) as late_response:
         assert late_response.status == 409
-    assert "accept-loss" in client.fetch_text("/v1/status")
+    assert client.fetch_json(f"{path}/revision")["revision"] == second_revision
 
 
 def test_old_directory_gets_a_conflict_until_it_exports_the_spec(network):
