@@ -6,5 +6,5 @@
   blocks from their disks. A temporary log line showed it waiting for all nine from then until they counted as unavailable, 3 s after the failure. That wait opens no round, and only slow rounds demote
   a coordinator whose store and processor work. At the link's first failure, with open rounds, the demotion took 1.1 s.
 - **A second seed.** 5460001871 has the same move and a gap of 3,371 ms without disk caches. No round stalled there either, and what its session waited for was not examined.
-- **Open.** It was found after the last product change. The gap is bounded by the devices' 3 s timeout and the handover's 1 s. A fix could count unanswered pings during such a wait as a slow round.
-- **Test.** `SimulatorTest.KnownIssueWaitForDisksHidesTheBrokenLinkOfANewOwner`. It replays the seed, so a change of timing can require another one.
+- **Fix.** An owner that has running jobs and no rounds lags once its pings take 1 s, and three times as long as a peer's. Seed 5460002901, which had not been examined, passes too.
+- **Tests.** `FindLagCauseTest.UnansweredPingsShowTheBrokenLinkOfAnOwnerWithoutRounds`, and `SimulatorTest.NewOwnerWithABrokenLinkIsDemotedWithoutARound`, which replays the three seeds.

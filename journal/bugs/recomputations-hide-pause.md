@@ -7,5 +7,9 @@
   The checker exempts only lies that are configured for attention.
 - **A second seed.** In 20460004424, five of six devices replay their previous correct share. After a power cut, the requests circle among owners that become ready again. The probable cause, which was not
   verified, is that a repeated round gets the right share from such a liar, so that the stall probe passes.
-- **Open.** The stall probe reads no cache block.
-- **Test.** `SimulatorTest.KnownIssueRepeatedRecomputationsAreNoPauseOfTheStation` replays both seeds.
+- **Fix.** The station also reports a pause if no request has reached a new furthest position for 10 s, although one has had its turn for 3 s. Recomputed rows count as progress until some are lost
+  again, because the recovery from a power cut can take minutes. The checker no longer exempts lies in attention.
+- **Cost.** A single stuck request in an otherwise idle station makes `/healthz` return 503. So does a failover during a long recomputation, until any request is back at its furthest position.
+- **Open.** In the second seed, each request's first recomputation computes a few rows and stalls, and each restarts the 10 s. Six of the checker's 20 s are a power cut, after which the clocks have also
+  forgotten the furthest positions. Requiring only 3 s of turn instead of 10 s did not fix it, and neither did ending the exemption at the first lost rows, which came at 19 s.
+- **Tests.** `ProgressClockTest.StationReportsAPauseFromTheSecondRecomputation`, `SimulatorTest.RepeatedRecomputationsAreAPauseOfTheStation` and `KnownIssueFirstRecomputationsDelayThePauseOfTheStation`.

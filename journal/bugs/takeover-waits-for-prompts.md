@@ -5,7 +5,7 @@
   of prompts, and then shared the next one. Each takes several seconds beside answers. Version 0.4.0 demotes nobody.
 - **Fix.** Such answers get a pass of their own, of up to 64 rows, with the priority of answers. They no longer wait for their blocks to become resident. For 5 s after a peer has ceased to be ready, slow rounds need three times the usual lag.
 - **Cost.** The owner's other answers share the link with those 64 rows. A second coordinator that is really sick can be demoted later: 1.5 s after the first in one logged run.
-- **Tests.** `EngineLanesTest.TakeoverWithoutItsOpenBlockDoesNotWaitForAPassOfPrompts` and `DemotionTest.OwnerThatHasJustTakenOverAnswersNeedsALargerLag`.
+- **Tests.** `EngineLanesTest.TakeoverWithoutItsOpenBlockDoesNotWaitForAPassOfPrompts` and `DemotionTest.OwnerThatHasJustTakenOverAnswersNeedsALargerLag`, which went when [a limit of one demotion](../one-demotion.md) replaced the larger ratio.
 - **Open.** A healthy coordinator can still be demoted, and [the open block is still recomputed](move-past-standby-recomputes.md).
 
 ## The first guess: a round that timed out

@@ -1,11 +1,13 @@
 #include "api/user_scheduler.h"
 
+#include "base/crash_recorder.h"
+
 namespace codedlm::api {
 
 void UserScheduler::RunOnLoop(const std::string& user, EventLoop::Task task) {
   loop_queue_.AddTask(user, [this, task = std::move(task)] {
     const TimePoint start_time = loop_.GetTime();
-    task();
+    RunWithoutCrashRecording(task);
     loop_queue_.FinishTask(loop_.GetTime() - start_time);
   });
 }

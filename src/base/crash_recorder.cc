@@ -7,6 +7,7 @@
 #include <csignal>
 #include <ctime>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/heap_trimmer.h"
@@ -78,6 +79,13 @@ void RecordCrashesOfThisThread() {
   are_thread_crashes_recorded = true;
 }
 
+void RunWithoutCrashRecording(const std::function<void()>& task) {
+  // An exception must leave the flag cleared for ~CrashRecorder, so no scope guard restores it.
+  const bool were_recorded = std::exchange(are_thread_crashes_recorded, false);
+  task();
+  are_thread_crashes_recorded = were_recorded;
+}
+
 CrashRecorder::CrashRecorder(EventLoop& loop, File file, Limits limits, CodeCheck is_code_intact)
     : file_(std::move(file)),
       limits_(limits),
@@ -100,7 +108,9 @@ CrashRecorder::CrashRecorder(EventLoop& loop, File file, Limits limits, CodeChec
 CrashRecorder::~CrashRecorder() {
   watchdog_ = {};
   std::ignore = ftruncate(file_.GetDescriptor(), 0);
-  if (std::uncaught_exceptions() > exception_count_ && is_code_intact_()) WriteCrashText();
+  if (std::uncaught_exceptions() > exception_count_ && are_thread_crashes_recorded &&
+      is_code_intact_())
+    WriteCrashText();
   RestoreSignalActions();
   crash_file_descriptor = -1;
 }

@@ -20,6 +20,10 @@ namespace codedlm {
 // overflow. The signals of other threads write nothing.
 void RecordCrashesOfThisThread();
 
+// Runs `task`, which is no part of the work that the CrashRecorder's text names. A fatal signal of
+// the calling thread during `task`, or an exception from it, writes nothing.
+void RunWithoutCrashRecording(const std::function<void()>& task);
+
 // Writes a text to a file if the process ends by its own fault, and leaves the file empty if it
 // exits, is killed or loses power. A process has at most one. Use it on the thread of `loop`.
 //

@@ -8,9 +8,12 @@
 
 #include <csignal>
 
+#include "api/user_scheduler.h"
 #include "base/heap_trimmer.h"
 #include "base/temporary_directory.h"
+#include "base/worker_pool.h"
 #include "net/asio_event_loop.h"
+#include "testing/fakes/simulated_loop.h"
 
 namespace codedlm::coordinator_node {
 namespace {
@@ -97,6 +100,21 @@ TEST_F(CrashReportFilesTest, StackOverflowOfAWorkerLeavesAReport) {
 
 TEST_F(CrashReportFilesTest, CrashOfAThreadThatRunsNoRequestLeavesNoReport) {
   EXPECT_THAT(RunChild([] { std::thread([] { std::abort(); }).join(); }), IsEmpty());
+}
+
+TEST_F(CrashReportFilesTest, CrashOfAnApiTaskLeavesNoReport) {
+  const auto run_api_task = [](const EventLoop::Task& task) {
+    testing::Scheduler simulation(1);
+    testing::SimulatedLoop loop(simulation, 0);
+    WorkerPool worker(loop, 0);
+    api::UserScheduler scheduler(loop, worker);
+    scheduler.RunOnLoop("user", task);
+    simulation.RunFor(std::chrono::seconds(1));
+    std::abort();
+  };
+  EXPECT_THAT(RunChild([&] { run_api_task([] { std::abort(); }); }), IsEmpty());
+  EXPECT_THAT(RunChild([&] { run_api_task([] { throw std::bad_alloc(); }); }), IsEmpty());
+  EXPECT_THAT(RunChild([&] { run_api_task([] {}); }), ElementsAre("a", "b"));
 }
 
 TEST_F(CrashReportFilesTest, EndlessTaskIsAbortedWithAReport) {

@@ -12,6 +12,8 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 
+#include "base/crash_recorder.h"
+
 namespace codedlm::net {
 namespace {
 
@@ -327,8 +329,10 @@ void Connection::DeliverRequest() {
   allows_half_close_ = context_.handler.AllowsHalfClose(request_);
   deadline_.reset();
   idle_start_time_.reset();
-  context_.handler.HandleRequest(std::exchange(request_, {}),
-                                 std::make_shared<Responder>(shared_from_this()));
+  RunWithoutCrashRecording([this] {
+    context_.handler.HandleRequest(std::exchange(request_, {}),
+                                   std::make_shared<Responder>(shared_from_this()));
+  });
 }
 
 void Connection::HandleReadError(ErrorCode error) {
