@@ -21,6 +21,12 @@ bool HasFullDisk(const Json& coordinator) {
   return free_bytes.is_number() && free_bytes < coordinator::kFullDiskBytes;
 }
 
+// A coordinator in quarantine is "impaired", but gets no work.
+bool CanAnswer(const Json& status, StatusNode coordinator) {
+  return coordinator.IsServing(status) &&
+         GetMember(coordinator.GetEntry(status), "is_quarantined") != true;
+}
+
 bool HasDiskError(const Json& status, StatusNode device) {
   const std::string node_name = fmt::format("device-{}", device.id);
   return std::ranges::any_of(GetMember(status, "health_reasons"), [&](const Json& reason) {
@@ -52,9 +58,9 @@ std::string FindCoordinatorObstacle(const Json& status, StatusNode node,
     if (other.IsDrained(status)) {
       return other.GetName() + " is drained; restart it first, or run 'codedlm resume'";
     }
-    has_successor |= other.IsServing(status);
+    has_successor |= CanAnswer(status, other);
   }
-  return has_successor || !node.IsServing(status) ? "" : "no other coordinator can answer";
+  return has_successor || !CanAnswer(status, node) ? "" : "no other coordinator can answer";
 }
 
 std::string FindDeviceObstacle(const Json& status, const StatusNodes& stopped_nodes) {
@@ -68,7 +74,7 @@ std::string FindDeviceObstacle(const Json& status, const StatusNodes& stopped_no
   const int64_t required_count = code.at("k").get<int64_t>() + 2 * liar_count;
   int64_t remaining_count = 0;
   for (const StatusNode owner : ListRemainingNodes(status, true, stopped_nodes)) {
-    if (!owner.IsServing(status)) continue;
+    if (!CanAnswer(status, owner)) continue;
     // A coordinator may have lost its link to a device that the others reach.
     const Json& usable_ids = GetMember(owner.GetEntry(status), "ready_devices");
     const int64_t count = std::ranges::count_if(
@@ -100,7 +106,11 @@ std::string FindWitnessObstacle(const Json& status, const StatusNodes& stopped_n
   const Json& configured_count = GetMember(GetMember(status, "remediation"), "configured_k");
   const int64_t data_shard_count =
       configured_count.is_null() ? status.at("code").at("k") : configured_count;
-  const int64_t required_count = device_count - data_shard_count + 1;
+  int64_t required_count = device_count - data_shard_count + 1;
+  // With a lower k, the voters may have started without k + f devices, and then use no witness.
+  if (status.at("code").at("k") != data_shard_count)
+    required_count =
+        std::max(required_count, data_shard_count + status.at("code").at("f").get<int64_t>());
   const int64_t witness_count = count_usable_nodes(false, device_count);
   // Without a model, the station has no connection to its devices and acknowledges nothing.
   if (count_usable_nodes(true, voter_count) == voter_count || witness_count >= required_count ||

@@ -33,5 +33,33 @@ TEST(RestartCheckTest, DeviceThatCannotWriteIsNoWitness) {
               ::testing::HasSubstr("3 devices must confirm a request, but 2 would"));
 }
 
+TEST(RestartCheckTest, CoordinatorInQuarantineIsNoSuccessor) {
+  Json status = Json::parse(R"({
+      "code": {"n": 1, "k": 1, "f": 0},
+      "model": {"digest": "00"},
+      "coordinators": [{"state": "impaired"}, {"state": "paused"}, {"state": "ready"}],
+      "devices": [{"state": "ready"}]})");
+  const StatusNodes nodes = {{.is_coordinator = true, .id = 2}};
+  EXPECT_EQ(FindRestartObstacle(status, nodes), "");
+  status["coordinators"][0]["is_quarantined"] = true;
+  EXPECT_THAT(FindRestartObstacle(status, nodes),
+              ::testing::HasSubstr("no other coordinator can answer"));
+}
+
+TEST(RestartCheckTest, ReencodedStationNeedsTheReadQuorumOfWitnesses) {
+  Json status = Json::parse(R"({
+      "code": {"n": 7, "k": 2, "f": 1},
+      "remediation": {"configured_k": 4},
+      "model": {"digest": "00"},
+      "coordinators": [{"state": "ready"}, {"state": "ready"}, {"state": "ready"}]})");
+  for (int slot = 0; slot < 7; ++slot)
+    status["devices"].push_back({{"state", slot < 5 ? "ready" : "unavailable"}});
+  const StatusNodes nodes = {{.is_coordinator = true, .id = 2}};
+  EXPECT_EQ(FindRestartObstacle(status, nodes), "");
+  status["devices"][4]["state"] = "unavailable";
+  EXPECT_THAT(FindRestartObstacle(status, nodes),
+              ::testing::HasSubstr("5 devices must confirm a request, but 4 would"));
+}
+
 }  // namespace
 }  // namespace codedlm::admin

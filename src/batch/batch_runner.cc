@@ -83,10 +83,8 @@ Status BatchRunner::UpdateRuns(const coordinator::StationStatus& station) {
                        station.maintenance.is_switching_model;
   may_start_lines_ = station.pause_reason.empty();
   // A peer station takes a line only while it is idle, so an outage would use up its attempts.
-  may_repeat_lines_ = std::ranges::any_of(station.coordinators, [](const auto& report) {
-    return !report.is_quarantined && (report.state == coordinator::CoordinatorState::kReady ||
-                                      report.state == coordinator::CoordinatorState::kImpaired);
-  });
+  may_repeat_lines_ =
+      std::ranges::any_of(station.coordinators, &coordinator::CoordinatorReport::CanAnswer);
   model_digest_ = station.maintenance.model_digest != coordinator::kNoModel
                       ? station.maintenance.model_digest
                       : station.coordinators[station.coordinator_id].model_digest;

@@ -155,15 +155,15 @@ Status ReplaceSelectedNode(const NodeSelection& selection) {
   if (generation.IsOk()) {
     return PrintReport(station::EnrollReplacement(directory, node, *generation - 1));
   }
-  if (directory.CheckCooperativeMembership().IsOk()) {
-    if (!is_coordinator) {
-      return generation.GetStatus().AddContext(
-          "the station must record the device's new generation, or an approval could repeat it");
-    }
-    // The voters refuse a coordinator whose generation is below that of an approved board, so this
-    // uses the time, as an approval without the store does.
+  // The voters refuse a coordinator whose generation is below that of an admitted host, so this
+  // uses the time, as an approval without the store does.
+  if (is_coordinator) {
     return PrintReport(
         station::EnrollReplacement(directory, node, static_cast<uint32_t>(std::time(nullptr))));
+  }
+  if (directory.CheckCooperativeMembership().IsOk()) {
+    return generation.GetStatus().AddContext(
+        "the station must record the device's new generation, or an approval could repeat it");
   }
   CODEDLM_RETURN_IF_ERROR(PrintReport(station::EnrollReplacement(directory, node)));
   fmt::print(stderr,

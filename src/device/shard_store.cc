@@ -63,7 +63,16 @@ void ShardStore::OnShardDownloaded(uint32_t matrix_index, ShardBuffer file,
     }
     return shard;
   };
-  AddShardInBackground(matrix_index, check_and_persist, [this, matrix_index](const Status& status) {
+  unsaved_downloads_.emplace_back(matrix_index, check_and_persist);
+  if (unsaved_downloads_.size() == 1) SaveNextDownload();
+}
+
+void ShardStore::SaveNextDownload() {
+  const uint32_t matrix_index = unsaved_downloads_.front().first;
+  ShardSource source = std::move(unsaved_downloads_.front().second);
+  AddShardInBackground(matrix_index, std::move(source), [this, matrix_index](const Status& status) {
+    unsaved_downloads_.pop_front();
+    if (!unsaved_downloads_.empty()) SaveNextDownload();
     if (status.IsOk()) return;
     spdlog::warn("discarding downloaded shard {}: {}", matrix_index, status.GetMessage());
     loop_.ScheduleTask(kRetryDelay, guard_.WrapCallback([this, matrix_index] {

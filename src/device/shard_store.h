@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -47,6 +48,8 @@ class ShardStore final : private ShardDownloader::Listener {
   coding::ShardIdentity MakeIdentity(uint32_t matrix_index) const;
   // Loads the shards from `matrix_index` on, one background task at a time.
   void LoadStoredShards(uint32_t matrix_index);
+  // The background thread gets one shard at a time, so that a witness record waits for at most one.
+  void SaveNextDownload();
   void AddShardInBackground(uint32_t matrix_index, ShardSource source,
                             std::function<void(const Status&)> on_done);
 
@@ -56,6 +59,8 @@ class ShardStore final : private ShardDownloader::Listener {
   const uint32_t slot_;
   std::function<void()> on_shard_added_;
   std::vector<std::optional<Shard>> shards_;  // By matrix index.
+  // Matrix indexes and sources of downloaded shards. The first one is being saved.
+  std::deque<std::pair<uint32_t, ShardSource>> unsaved_downloads_;
   uint32_t loaded_count_ = 0;
   uint64_t loaded_bytes_ = 0;
   ShardDownloader downloader_;

@@ -63,6 +63,19 @@ TEST_F(ShardStoreTest, RestartDownloadsOnlyUnusableShards) {
   ExpectCorrectShares(model_, code_);
 }
 
+TEST_F(ShardStoreTest, WitnessRecordWaitsForAtMostOneShardOnASlowDisk) {
+  StartCoordinators(1);
+  ASSERT_TRUE(scheduler_.RunUntil([&] { return !GetRecord().shard_requests.empty(); }, 1s));
+  device_.GetLoop().SetBackgroundDuration({1s, 1s});
+  scheduler_.RunFor(500ms);
+  proto::CoordinatorMessage message;
+  message.mutable_witness_request()->set_record("record");
+  coordinators_[0]->SendMessage(kSlot, message);
+  ASSERT_TRUE(scheduler_.RunUntil([&] { return !GetRecord().witness_replies.empty(); }, 1min));
+  EXPECT_EQ(device_.GetStorage().shard_files.size(), 1);
+  EXPECT_TRUE(WaitForShards(0, 1min));
+}
+
 TEST_F(ShardStoreTest, FullDiskServesFromMemory) {
   device_.GetStorage().is_full = true;
   StartCoordinators(1);

@@ -85,8 +85,9 @@ void DiskCache::LoadListing(const Listing& listing) {
       continue;
     }
     const uint64_t charged_bytes = GetChargedBytes(size - kCacheFileOverheadBytes);
-    if (!ages.contains(name)) allowance_bytes_ -= static_cast<double>(charged_bytes);
-    files_[*id] = {charged_bytes, loop_.GetTime() - ages[name]};
+    const bool is_indexed = ages.contains(name);
+    if (!is_indexed) allowance_bytes_ -= static_cast<double>(charged_bytes);
+    files_[*id] = {charged_bytes, loop_.GetTime() - ages[name], is_indexed};
     used_bytes_ += charged_bytes;
   }
   RemoveFiles(std::move(unknown_names));
@@ -248,6 +249,8 @@ void DiskCache::EvictFiles(uint64_t new_bytes) {
   }
   std::ranges::make_heap(candidates, std::greater());
   while (!candidates.empty() && (is_full() || candidates.front().first <= expired_time)) {
+    // A restart must not refund the file. This happens once for each turnover of the whole cache.
+    if (!files_.at(candidates.front().second).is_indexed) WriteIndex();
     RemoveFile(candidates.front().second);
     std::ranges::pop_heap(candidates, std::greater());
     candidates.pop_back();
@@ -258,6 +261,7 @@ void DiskCache::WriteIndex() {
   index_time_ = loop_.GetTime();
   index_interval_ = std::clamp(2 * index_interval_, kMinIndexInterval, kMaxIndexInterval);
   is_index_current_ = limits_ && files_.empty() && allowance_bytes_ >= GetMaxAllowance();
+  for (auto& [id, entry] : files_) entry.is_indexed = true;
   proto::DiskCacheIndex index;
   index.set_allowance_bytes(static_cast<uint64_t>(std::min(allowance_bytes_, 1e18)));
   index.mutable_failure_counts()->Assign(failure_counts_.begin(), failure_counts_.end());

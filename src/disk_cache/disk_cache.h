@@ -69,6 +69,7 @@ class DiskCache {
   struct Entry {
     uint64_t charged_bytes = 0;
     TimePoint use_time;
+    bool is_indexed = false;  // Otherwise only its file shows that the budget has paid for it.
   };
   struct Listing;
 

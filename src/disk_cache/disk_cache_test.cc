@@ -124,6 +124,16 @@ TEST_F(DiskCacheTest, RestartsDoNotRefillTheWriteBudget) {
   EXPECT_EQ(count, 7);
 }
 
+TEST_F(DiskCacheTest, RestartsDoNotRefundEvictedFiles) {
+  limits_ = {2 * file_bytes_, 40 * file_bytes_, 1h};
+  uint8_t count = 0;
+  for (int start = 0; start < 10; ++start) {
+    RestartCache();
+    for (int attempt = 0; attempt < 7; ++attempt) count += TryWrite(count);
+  }
+  EXPECT_EQ(count, 20);
+}
+
 TEST_F(DiskCacheTest, EvictsTheLeastRecentlyUsedFile) {
   limits_.capacity_bytes = 2 * file_bytes_;
   RestartCache();

@@ -178,3 +178,33 @@ def test_a_replacement_coordinator_catches_up(deployment, tiny_model):
     deployment.wait_for_device_states(["ready"] * DEVICE_COUNT)
     fetch_checked_answer(deployment, tiny_model)
     assert deployment.api.replicas[1].fetch_json(f"/v1/requests/{request_id}")["id"] == request_id
+
+
+def test_coordinators_from_a_backup_join_without_the_store(deployment, tiny_model, tmp_path):
+    def replace_coordinator(index, board_name):
+        directory = deployment.station_directory
+        run_command(get_binary_path(), "replace", "--directory", directory, "--coordinator", index)
+        deployment.coordinators[index] = deployment.start_node("coordinator", index, board_name)
+
+    def kill_coordinator(index):
+        deployment.coordinators[index].kill()
+        deployment.coordinators[index].wait()
+
+    def count_admissions():
+        return len(deployment.api.replicas[0].fetch_json("/v1/boards")["admissions"])
+
+    backup = shutil.copytree(deployment.station_directory, tmp_path / "backup")
+    kill_coordinator(1)
+    replace_coordinator(1, "second-board")
+    deployment.wait_for_device_states(["ready"] * DEVICE_COUNT)
+    wait_until(count_admissions, "the first replacement is recorded")
+
+    deployment.station_directory = backup
+    for index in (1, 2):
+        kill_coordinator(index)
+    for index in (1, 2):
+        replace_coordinator(index, f"backup-board-{index}")
+    deployment.wait_for_device_states(["ready"] * DEVICE_COUNT)
+    # A repeated generation would get no admission, and so keep its predecessor's cache epoch.
+    wait_until(lambda: count_admissions() == 3, "both replacements are recorded")
+    fetch_checked_answer(deployment, tiny_model)

@@ -128,6 +128,16 @@ TEST_F(EngineDiskCacheTest, DamagedFilesOfAFewDevicesCostNothing) {
   EXPECT_THAT(accused_slots_, ::testing::IsEmpty());
 }
 
+TEST_F(EngineDiskCacheTest, KnownIssueOneLostFileDiscardsTheLaterBlocks) {
+  SaveDocument();
+  for (const auto& [name, block] : engines_[0]->engine.GetCache().GetBlocks()) {
+    const Digest id = Hasher().AddText("codedlm metadata file").AddBytes(name).FinishDigest();
+    if (block.index == 2) cache_directories_[0].files.erase(FormatHex(id));
+  }
+  CutPower();
+  EXPECT_EQ(AskAgain(0), 2 * model::kBlockPositions);
+}
+
 TEST_F(EngineDiskCacheTest, DamagedFilesOfAllNodesCostOnlyARecomputation) {
   SaveDocument();
   for (int repetition = 0; repetition < 5; ++repetition) {

@@ -40,7 +40,12 @@ class EngineFixture : public ::testing::Test {
         TransportDecorator::SendFrame(slot, std::move(frame));
     }
 
+    size_t GetQueuedBytes(uint32_t slot) const override {
+      return TransportDecorator::GetQueuedBytes(slot) + extra_queued_bytes;
+    }
+
     std::function<bool(uint32_t slot, const Frame& frame)> should_drop;
+    size_t extra_queued_bytes = 0;
   };
 
   struct EngineNode final : GeneratorListener {
@@ -91,13 +96,15 @@ class EngineFixture : public ::testing::Test {
     DeviceNode(EngineFixture& owner, PeerIdentity identity)
         : loop(owner.scheduler_, kEngineCount + identity.index),
           transport(owner.network_.CreateTransport(loop, {"devices", "device-port", identity})),
-          faults(loop, *transport, identity.index),
+          filter(*transport),
+          faults(loop, filter, identity.index),
           disk(owner.scheduler_, loop, owner.FindCacheDirectory(kEngineCount + identity.index)),
           device(loop, faults.GetTransport(), owner.disks_[identity.index],
                  {identity.index, kEngineCount, owner.device_memory_bytes_}, {}, disk.GetDisk()) {}
 
     testing::SimulatedLoop loop;
     std::unique_ptr<Transport> transport;
+    FilteredTransport filter;
     testing::FaultInjector faults;
     testing::SimulatedDisk disk;
     device::Device device;

@@ -14,8 +14,16 @@ constexpr size_t kMinWorkerBytes = 64 << 10;
 // What attention reads in about 0.1 ms, counting each row's reads at 8 bits. Another lane's reply
 // waits for at most one task.
 constexpr size_t kMaxTaskBytes = 1 << 20;
+// Even at 64 bits each, a device's scores fit a frame of 32 MiB.
+constexpr size_t kMaxShareScoreCount = 4'000'000;
 
 }  // namespace
+
+size_t GetMaxRoundScoreCount(uint32_t data_shard_count) {
+  const size_t share_position_count = DivideRoundingUp(model::kBlockPositions, data_shard_count);
+  return std::min<size_t>(coding::kMaxRoundWeightCount,
+                          kMaxShareScoreCount / share_position_count * model::kBlockPositions);
+}
 
 size_t CountAttentionTasks(size_t byte_count, size_t thread_count, size_t kv_head_count) {
   const size_t used_thread_count =
@@ -87,7 +95,7 @@ bool LayerAttention::IsFetchCheaper() const {
   const size_t block_count = context_->remote_blocks.size();
   return round_bytes > 2 * fetch_bytes || block_count > protocol::kMaxBlockListNames ||
          block_count * model::kBlockPositions * chunk_.row_count * config_.head_count >
-             coding::kMaxRoundWeightCount;
+             GetMaxRoundScoreCount(cache_.GetCodec().GetCode().GetDataShardCount());
 }
 
 void LayerAttention::StartRound(coding::CacheOperation operation,

@@ -19,6 +19,9 @@ namespace codedlm::coordinator {
 // task is short, and each thread that is worth waking gets equally many.
 size_t CountAttentionTasks(size_t byte_count, size_t thread_count, size_t kv_head_count);
 
+// Returns the most scores that one round may have. Each device sends its part of them as one frame.
+size_t GetMaxRoundScoreCount(uint32_t data_shard_count);
+
 // Runs the attention stage of a pass that has one chunk. Resident blocks are attended locally. For
 // the others, a chunk of few rows runs a scores round and a values round, and a longer chunk
 // fetches the layer. Local attention is split into tasks by KV heads. The chunk that ends a

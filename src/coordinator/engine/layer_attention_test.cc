@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "coding/packed_integers.h"
+#include "model/presets.h"
+
 namespace codedlm::coordinator {
 namespace {
 
@@ -22,6 +25,19 @@ TEST(CountAttentionTasksTest, OneThreadSplitsOnlyLongContexts) {
 
 TEST(CountAttentionTasksTest, SmallModelUsesOneThread) {
   EXPECT_EQ(CountAttentionTasks(8 << 10, 4, 2), 1);
+}
+
+TEST(RoundScoreCountTest, ShareOfTheLargestRoundFitsOneFrameForEveryCode) {
+  const model::ModelConfig config = *model::GetPresetConfig("13b");
+  for (uint32_t data_shard_count = 1; data_shard_count <= 12; ++data_shard_count) {
+    const coding::CacheCodec codec(*coding::Code::Create(14, data_shard_count, 1), config);
+    const uint32_t block_count =
+        GetMaxRoundScoreCount(data_shard_count) / model::kBlockPositions / config.head_count;
+    const coding::RoundShape shape =
+        codec.GetRoundShape(coding::CacheOperation::kScores, 0, 1, block_count);
+    EXPECT_LE(coding::ComputePackedSizeBound(shape.GetShareValueCount()), 32 << 20)
+        << data_shard_count;
+  }
 }
 
 }  // namespace

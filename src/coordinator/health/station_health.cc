@@ -240,9 +240,7 @@ std::string FindRefusalReason(const StationStatus& status, const coding::Code& c
 std::string FindLocalPauseReason(const StationStatus& status) {
   std::string reason;
   for (const CoordinatorReport& report : status.coordinators) {
-    if (report.state == CoordinatorState::kReady || report.state == CoordinatorState::kImpaired) {
-      return {};
-    }
+    if (report.CanAnswer()) return {};
     if (report.state == CoordinatorState::kPaused) reason = report.reason;
   }
   return reason;

@@ -44,8 +44,7 @@ bool IsPreparedEverywhere(const MaintenanceRecord& record, const StationStatus& 
 
 bool CanAnswerWithModel(const Digest& digest, const StationStatus& status) {
   return std::ranges::any_of(status.coordinators, [&](const CoordinatorReport& report) {
-    return report.model_digest == digest && (report.state == CoordinatorState::kReady ||
-                                             report.state == CoordinatorState::kImpaired);
+    return report.model_digest == digest && report.CanAnswer();
   });
 }
 

@@ -8,9 +8,12 @@ namespace codedlm::coordinator {
 
 CodeLimits FindCodeLimits(const model::ModelConfig& config, const coding::Code& code,
                           const MemoryLimits& limits) {
-  const uint64_t request_token_count = std::min<uint64_t>(
-      MakeMemoryPlan(config, code, limits)->GetMaxSessionTokenCount(), config.context_length);
+  const MemoryPlan configured_plan = *MakeMemoryPlan(config, code, limits);
+  const uint64_t request_token_count =
+      std::min<uint64_t>(configured_plan.GetMaxSessionTokenCount(), config.context_length);
   CodeLimits result{code.GetDataShardCount(), code.GetDataShardCount()};
+  result.min_device_bytes[code.GetDataShardCount()] =
+      configured_plan.shard_bytes + protocol::kDeviceOverheadBytes;
   for (uint32_t count = code.GetDataShardCount() - 1; count > 0; --count) {
     const Result<MemoryPlan> plan = MakeMemoryPlan(config, LowerCode(code, count), limits);
     if (!plan.IsOk()) break;

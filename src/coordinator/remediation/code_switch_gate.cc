@@ -9,21 +9,17 @@ namespace {
 constexpr Duration kStagingTimeout = std::chrono::seconds(30);
 constexpr Duration kMaxSwitchDelay = std::chrono::minutes(30);
 
-bool CanAnswer(const CoordinatorReport& report) {
-  return report.state == CoordinatorState::kReady || report.state == CoordinatorState::kImpaired;
-}
-
 }  // namespace
 
 bool IsServingOutdatedCode(const StationStatus& status) {
-  return status.maintenance.is_reencoding && CanAnswer(status.coordinators[status.coordinator_id]);
+  return status.maintenance.is_reencoding && status.coordinators[status.coordinator_id].CanAnswer();
 }
 
 bool CodeSwitchGate::MaySwitch(const StationStatus& status, TimePoint time) {
   if (!IsServingOutdatedCode(status) || time - start_time_ >= kMaxSwitchDelay) return true;
   const auto first_mover = std::find_if(
       status.coordinators.rbegin(), status.coordinators.rend(), [](const auto& report) {
-        return CanAnswer(report) || report.state == CoordinatorState::kPaused;
+        return report.CanAnswer() || report.state == CoordinatorState::kPaused;
       });
   const CoordinatorReport& own = status.coordinators[status.coordinator_id];
   if (&*first_mover == &own) return true;
@@ -38,7 +34,7 @@ bool CodeSwitchGate::MaySwitch(const StationStatus& status, TimePoint time) {
     staged_count += std::min(staging_reports[slot].loaded_shard_count, status.shard_count);
     required_count += status.shard_count;
   }
-  if (CanAnswer(*first_mover)) {  // It is still deriving its keys.
+  if (first_mover->CanAnswer()) {  // It is still deriving its keys.
     progress_time_ = time;
     return false;
   }

@@ -52,10 +52,8 @@ void RemediationController::RunTick() {
 // Requests wait for a re-encoding, but not for devices that have failed since its start.
 bool RemediationController::FinishReencoding(uint32_t engine_count) {
   MaintenanceRecord record = view_.status.maintenance;
-  const CoordinatorState state = view_.status.coordinators[view_.status.coordinator_id].state;
-  const bool can_answer =
-      engine_count == view_.GetDataShardCount() &&
-      (state == CoordinatorState::kReady || state == CoordinatorState::kImpaired);
+  const bool can_answer = engine_count == view_.GetDataShardCount() &&
+                          view_.status.coordinators[view_.status.coordinator_id].CanAnswer();
   // Outside a re-encoding, a coordinator without an engine acknowledges no request.
   const bool is_any_loading =
       std::ranges::any_of(view_.status.coordinators, [](const CoordinatorReport& report) {

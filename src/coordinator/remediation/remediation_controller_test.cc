@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "coordinator/control/log/upgrade_fixture.h"
+#include "coordinator/control/state/audit_schema.h"
 #include "coordinator/remediation/spare_mutations.h"
 
 namespace codedlm::coordinator {
@@ -72,6 +73,25 @@ TEST_F(RemediationControllerTest, RequestWaitsForAReencodingBeyondTheRefusalTime
   engine_count_ = 1;
   SetPauseReason("");
   ExpectFullAnswer(stream, spec);
+  EXPECT_TRUE(RunUntil([&] { return !GetRecord().is_reencoding; }));
+}
+
+TEST_F(RemediationControllerTest, CoordinatorInQuarantineDoesNotEndAReencoding) {
+  StartControllers();
+  const auto quarantine = [](const StationState& state,
+                             store::Transaction& transaction) -> std::optional<Status> {
+    if (state.IsQuarantined(2)) return Status();
+    transaction.puts.push_back(EncodeAuditLedger({.standings = {{2, {1, "a test"}}}}));
+    return std::nullopt;
+  };
+  ASSERT_TRUE(Commit({.subject = kAuditLedgerKey, .plan = quarantine}).IsOk());
+  KillDevices(2);
+  SetPauseReason("too few devices");
+  ASSERT_TRUE(RunUntil([&] { return GetRecord().is_reencoding; }));
+  engine_count_ = 1;
+  RunFor(60);
+  EXPECT_TRUE(GetRecord().is_reencoding);
+  SetPauseReason("");
   EXPECT_TRUE(RunUntil([&] { return !GetRecord().is_reencoding; }));
 }
 

@@ -121,9 +121,12 @@ void AdvanceTimers(Duration elapsed, RemediationView& view) {
   // The operator may switch boards off in a drained station.
   if (status.maintenance.is_drained) elapsed = {};
   for (uint32_t id = 0; id < view.coordinators.size(); ++id) {
-    AdvanceNodeTimers(elapsed, status.coordinators[id].generation,
-                      status.coordinators[id].state != CoordinatorState::kUnavailable,
-                      view.coordinators[id]);
+    const CoordinatorReport& report = status.coordinators[id];
+    // A coordinator that cannot write to its disk never gets its store member back.
+    const bool has_failed =
+        report.state == CoordinatorState::kUnavailable ||
+        (report.state == CoordinatorState::kRecovering && report.board.has_disk_error);
+    AdvanceNodeTimers(elapsed, report.generation, !has_failed, view.coordinators[id]);
   }
   const bool is_outage = IsOutage(view, /*spare_count=*/0);
   bool is_outage_ending = false;

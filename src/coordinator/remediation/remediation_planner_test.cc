@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
+constexpr MemoryLimits kBoardLimits{3, 3'520'000'000, 3'820'000'000};
+
 // A station of 14 boards, whose memory holds k = 3 for short requests only.
 class RemediationPlannerTest : public ::testing::Test {
  protected:
@@ -156,6 +158,44 @@ TEST_F(RemediationPlannerTest, CountsADeviceOnlyForACodeThatItsMemoryHolds) {
   EXPECT_EQ(Observe(1s), 4);
 }
 
+TEST_F(RemediationPlannerTest, DeviceThatIsTooSmallForTheConfiguredCodeCountsAsAbsent) {
+  view_.limits = FindCodeLimits(*model::GetPresetConfig("13b"), view_.code, kBoardLimits);
+  for (const uint32_t slot : {9, 10}) view_.status.devices[slot].board.memory_bytes = 1'000'000'000;
+  SetStates(0, 2, DeviceState::kUnavailable);
+  EXPECT_EQ(Observe(10min), 4);
+}
+
+TEST_F(RemediationPlannerTest, SpareReplacesACoordinatorThatStaysWithoutItsStoreOnAReadOnlyDisk) {
+  view_.status.coordinators[1].state = CoordinatorState::kRecovering;
+  view_.status.coordinators[2].board.has_disk_error = true;
+  Observe(1h);
+  EXPECT_THAT(ListFailedNodes(view_), IsEmpty());
+  view_.status.coordinators[1].board.has_disk_error = true;
+  Observe(5min);
+  EXPECT_THAT(ListFailedNodes(view_), ElementsAre(NodeKey{true, 1}));
+}
+
+// Eight devices are a quorum at k = 6, so the lower k only gains a margin.
+TEST_F(RemediationPlannerTest, KnownIssueMarginOnSmallerBoardsShortensTheLongestRequest) {
+  const model::ModelConfig config = *model::GetPresetConfig("13b");
+  view_.limits = FindCodeLimits(config, view_.code, kBoardLimits);
+  const uint64_t device_bytes = view_.limits.min_device_bytes.at(4) + 50'000'000;
+  for (DeviceReport& report : view_.status.devices) report.board.memory_bytes = device_bytes;
+  SetStates(0, 3, DeviceState::kUnavailable);
+  const uint32_t count = Observe(10min);
+  const CodeLimits actual_limits =
+      FindCodeLimits(config, view_.code, {3, kBoardLimits.coordinator_bytes, device_bytes});
+  EXPECT_LT(count, actual_limits.min_lossless_count);
+}
+
+TEST_F(RemediationPlannerTest, KnownIssueRefusalsStartBeforeTheReencodingThatRestoresTheQuorum) {
+  SetStates(0, 4, DeviceState::kUnavailable);
+  EXPECT_EQ(Observe(view_.refusal_timeout), 6);
+  EXPECT_TRUE(IsQuorumLost(view_));
+  EXPECT_EQ(Observe(view_.board_failure_timeout - view_.refusal_timeout), 4);
+  EXPECT_FALSE(IsQuorumLost(view_));
+}
+
 TEST_F(RemediationPlannerTest, CountsNoTimeWhileDrainedOrWithoutAModel) {
   SetStates(0, 4, DeviceState::kUnavailable);
   view_.status.maintenance.is_drained = true;
@@ -239,8 +279,7 @@ TEST_F(RemediationPlannerTest, AnyLastingStateCausesNoFurtherChangeAfterTwoHours
 
 TEST(CodeLimitsTest, SixBoardsOfFourGigabytesHold13b) {
   const CodeLimits limits =
-      FindCodeLimits(*model::GetPresetConfig("13b"), *coding::Code::Create(11, 6, 2),
-                     {3, 3'520'000'000, 3'820'000'000});
+      FindCodeLimits(*model::GetPresetConfig("13b"), *coding::Code::Create(11, 6, 2), kBoardLimits);
   EXPECT_EQ(limits.min_data_shard_count, 4);
   EXPECT_EQ(limits.min_lossless_count, 4);
   EXPECT_GT(limits.min_device_bytes.at(4), limits.min_device_bytes.at(5));

@@ -180,6 +180,12 @@ enum class CoordinatorState {
 };
 
 struct CoordinatorReport {
+  // A coordinator in quarantine is kImpaired whatever the state of its devices.
+  bool CanAnswer() const {
+    return !is_quarantined &&
+           (state == CoordinatorState::kReady || state == CoordinatorState::kImpaired);
+  }
+
   CoordinatorState state = CoordinatorState::kUnavailable;
   bool is_leader = false;  // Of etcd.
   std::string reason;      // Why a coordinator that is alive is not kReady.
