@@ -13,3 +13,4 @@ its first run, and then renews the drain instead of ending it.
 interruption in its last step it asks for `codedlm resume`. The drains of coordinators have [their own fix](command-ends-operator-drain.md).
 
 **Tests.** `test_upgrade_without_an_outdated_node_ends_no_drain` and `test_removed_coordinator_stops_and_the_drain_of_the_operator_remains`.
+`test_upgrade_keeps_the_operators_drain_of_a_partly_upgraded_station` is expected to fail.

@@ -1,6 +1,7 @@
 #include "admin/drain.h"
 
 #include <algorithm>
+#include <set>
 
 #include "admin/progress_wait.h"
 #include "base/version.h"
@@ -167,11 +168,25 @@ Status DrainStation(client::StationClient& client, Duration timeout) {
 
 Status ResumeStation(client::StationClient& client,
                      const std::function<bool(size_t)>& selects_coordinator) {
-  CODEDLM_RETURN_IF_ERROR(FetchBestStatus(client).GetStatus());
+  CODEDLM_ASSIGN_OR_RETURN(const Json best_status, FetchBestStatus(client));
+  std::set<size_t> pending_ids;
+  for (size_t id = 0; id < best_status.at("coordinators").size(); ++id) {
+    if (!selects_coordinator || selects_coordinator(id)) pending_ids.insert(id);
+  }
   VisitCoordinators(client, [&](const Json& status) {
-    if (selects_coordinator && !selects_coordinator(status.at("coordinator_id"))) return;
-    static_cast<void>(client.SendCoordinatorCommand({"DELETE", kCoordinatorDrainPath}));
+    const size_t id = status.at("coordinator_id");
+    if (pending_ids.contains(id) &&
+        client.SendCoordinatorCommand({"DELETE", kCoordinatorDrainPath}).IsOk()) {
+      pending_ids.erase(id);
+    }
   });
+  // This is no error, because a coordinator that is switched off has no drain.
+  for (const size_t id : pending_ids) {
+    PrintProgress(
+        fmt::format("coordinator {} does not answer; if it is drained and does not restart, run "
+                    "'codedlm resume' again",
+                    id));
+  }
   return client.SendCommand({"DELETE", kStationDrainPath}).GetStatus();
 }
 

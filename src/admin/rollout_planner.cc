@@ -189,7 +189,9 @@ class RolloutPlanner {
   void ReleaseBoard(const RolloutBoard& board) {
     if (!rollout_.released_boards.insert(board.GetName()).second) return;
     for (const StatusNode node : board.nodes) {
-      if (IsServing(node)) rollout_.serving_nodes.insert(FormatRolloutName(node));
+      // A device that is loading its shards may never finish.
+      if (IsServing(node) && node.GetState(status_) != "rebuilding")
+        rollout_.serving_nodes.insert(FormatRolloutName(node));
     }
   }
 

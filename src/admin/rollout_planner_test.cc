@@ -1,6 +1,7 @@
 #include "admin/rollout_planner.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <functional>
 #include <random>
@@ -282,6 +283,34 @@ TEST(RolloutPlannerTest, ReleasedBoardThatRunsButNoLongerReportsIsSkipped) {
   const RolloutStep step = PlanRollout(station.record, view);
   EXPECT_EQ(step.awaited, "");
   EXPECT_EQ(step.record.generation, 1);
+}
+
+TEST(RolloutPlannerTest, DeviceThatHadNoShardsAtItsReleaseIsNotAwaited) {
+  ModelStation station;
+  for (ModelStation::Board& board : std::span(station.boards).first(7)) board.toml = "second";
+  station.WriteSpec("second", false);
+  const auto plan_step = [&] {
+    RolloutView view = station.MakeView(0);
+    view.status["devices"][4]["state"] = "rebuilding";
+    return PlanRollout(station.record, view);
+  };
+  station.record = plan_step().record;
+  ASSERT_THAT(station.record.rollout.released_boards, ::testing::ElementsAre("device-4"));
+  station.boards.back().toml = "second";
+  EXPECT_EQ(plan_step().awaited, "");
+}
+
+TEST(RolloutPlannerTest, KnownIssueCoordinatorThatHearsNoDeviceBoardEndsTheRollout) {
+  ModelStation station;
+  for (ModelStation::Board& board : std::span(station.boards).first(3)) board.toml = "second";
+  station.WriteSpec("second", false);
+  station.record = PlanRollout(station.record, station.MakeView(1)).record;
+  station.RunBoard(station.boards[3]);
+  ASSERT_TRUE(station.boards[3].is_starting);
+  RolloutView view = station.MakeView(0);
+  view.boards.resize(kModelCoordinatorCount);
+  const std::string previous_toml = PlanRollout(station.record, view).record.rollout.previous_toml;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(previous_toml, "first"), "previous_toml");
 }
 
 // Checks that a restart leaves a majority of the voters and k + 2f devices, or follows a drain.

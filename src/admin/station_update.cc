@@ -65,15 +65,26 @@ class StationUpdate {
       CODEDLM_RETURN_IF_ERROR(CheckLiarTolerance(previous_spec_, spec_));
     // This registers a new name, and fails for a station that was removed from its cooperative.
     CODEDLM_RETURN_IF_ERROR(station::UpdateStationRecord(directory_, previous_spec_));
+    CODEDLM_RETURN_IF_ERROR(StartInstallerIfNeeded());
+    return SelectKey();
+  }
+
+  Status StartInstallerIfNeeded() {
     // Only this computer has the CA key for a new address, and the registry with a new name.
     const bool needs_installer = ChangesAddresses(previous_spec_, spec_) ||
                                  content_.station_name != record_.content.station_name;
-    if (needs_installer || options_.is_all_at_once || record_.rollout.is_all_at_once ||
-        !content_.station_name.empty()) {
+    // So does a coordinator whose card is from before such a change.
+    const bool has_outdated_coordinator =
+        reply_ && std::ranges::any_of(reply_->body.at("nodes"), [](const Json& node) {
+          return node.at("has_board") == true && node.at("config") == "outdated" &&
+                 client::GetText(node, "node").starts_with("coordinator");
+        });
+    if (needs_installer || has_outdated_coordinator || options_.is_all_at_once ||
+        record_.rollout.is_all_at_once || !content_.station_name.empty()) {
       const Status status = StartInstaller();
       if (needs_installer) CODEDLM_RETURN_IF_ERROR(status);
     }
-    return SelectKey();
+    return {};
   }
 
   // A lost key file gets a random key, which the station does not have and the update retires.

@@ -1,7 +1,6 @@
 #include "api/remediation_format.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "api/json_response.h"
 #include "coordinator/control/state/store_schema.h"
@@ -10,8 +9,6 @@ namespace codedlm::api {
 namespace {
 
 constexpr size_t kMaxListedActionCount = 32;
-// All code changes share one key, so the store has no revision for each.
-constexpr store::Revision kCodeChangeRevision = std::numeric_limits<store::Revision>::max();
 
 struct AutomaticAction {
   int64_t created_unix_seconds = 0;
@@ -50,14 +47,22 @@ Json ListAutomaticActions(const AdmissionPolicy& policy, const coordinator::Stat
     const store::Revision revision = state.GetKeyRevision(EncodeAdmission(admission).key);
     actions.push_back(DescribeAdmission(admission, revision));
   }
+  // A board's clock can restart at any time, so only the revisions give the order.
+  std::ranges::stable_sort(actions, {}, &AutomaticAction::revision);
+  // All code changes share one key, so each follows the last action that is not later by the clock.
+  ptrdiff_t min_index = 0;
   for (const coordinator::CodeChange& change : policy.status.maintenance.code_changes) {
-    actions.push_back({change.created_unix_seconds, kCodeChangeRevision, "reencoding", "",
-                       fmt::format("re-encoded the model from k = {} to k = {}",
-                                   change.previous_data_shard_count, change.data_shard_count)});
+    auto position = actions.end();
+    while (position - actions.begin() > min_index &&
+           std::prev(position)->created_unix_seconds > change.created_unix_seconds) {
+      --position;
+    }
+    min_index = position - actions.begin() + 1;
+    actions.insert(position,
+                   {change.created_unix_seconds, /*revision=*/0, "reencoding", "",
+                    fmt::format("re-encoded the model from k = {} to k = {}",
+                                change.previous_data_shard_count, change.data_shard_count)});
   }
-  std::ranges::stable_sort(actions, {}, [](const AutomaticAction& action) {
-    return std::pair(action.created_unix_seconds, action.revision);
-  });
   Json body = Json::array();
   for (const AutomaticAction& action :
        std::span(actions).last(std::min(actions.size(), kMaxListedActionCount))) {

@@ -7,12 +7,12 @@
 namespace codedlm::api {
 namespace {
 
-TEST(RemediationFormatTest, ActionsOfOneSecondHaveTheOrderOfTheirCommits) {
+TEST(RemediationFormatTest, ActionsHaveTheOrderOfTheirCommitsWhateverTheClock) {
   constexpr int64_t kUnixSeconds = 1'800'000'000;
   const auto encode_takeover = [](uint32_t slot) {
     return coordinator::EncodeAdmission({.node_id = slot,
                                          .generation = 1,
-                                         .created_unix_seconds = kUnixSeconds,
+                                         .created_unix_seconds = slot == 1 ? 60 : kUnixSeconds,
                                          .is_automatic = true});
   };
   const store::Transaction::Put exclusion = coordinator::EncodeExclusion(

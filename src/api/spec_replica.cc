@@ -17,6 +17,24 @@ bool NamesKeyFile(const station::SpecContent& content) {
   return spec.IsOk() && !admin::CheckDefaultKeyFile(*spec).IsOk();
 }
 
+// A re-encoding from an earlier time with the same n and k must not override the operator's k. A
+// rollback returns to the code that the station had.
+void DiscardFormerCodeChanges(const station::SpecRecord& stored, const station::SpecRecord& record,
+                              coordinator::MaintenanceRecord& maintenance) {
+  if (stored.revision == record.revision || !record.rollback_reason.empty()) return;
+  const auto previous = station::ParseSpecText(stored.content.station_toml);
+  const auto spec = station::ParseSpecText(record.content.station_toml);
+  if (!previous.IsOk() || !spec.IsOk() ||
+      (previous->device_count == spec->device_count &&
+       previous->data_shard_count == spec->data_shard_count)) {
+    return;
+  }
+  if (maintenance.GetDataShardCount(spec->device_count, spec->data_shard_count) !=
+      spec->data_shard_count) {
+    maintenance.code_changes.clear();
+  }
+}
+
 }  // namespace
 
 SpecReplica::SpecReplica(EventLoop& loop, coordinator::RequestLog& log, const ApiOptions& options)
@@ -117,6 +135,7 @@ coordinator::SpecUpdate SpecReplica::ConvertUpdate(Update update) const {
                              text.empty() ? local_record_ : station::ParseSpecRecord(text));
     CODEDLM_ASSIGN_OR_RETURN(station::SpecRecord record, update(MergeLocalRecord(stored)));
     RetireFileKey(record);
+    DiscardFormerCodeChanges(stored, record, maintenance);
     if (record.rollout.owns_station_drain != stored.rollout.owns_station_drain) {
       maintenance.is_drained = record.rollout.owns_station_drain;
     }

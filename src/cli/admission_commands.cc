@@ -1,3 +1,4 @@
+#include <charconv>
 #include <ctime>
 #include <memory>
 
@@ -5,6 +6,7 @@
 #include "admin/drain.h"
 #include "admin/progress_wait.h"
 #include "admin/spec_client.h"
+#include "base/file.h"
 #include "cli/board_addresses_option.h"
 #include "cli/client_command.h"
 #include "cli/confirmation.h"
@@ -245,6 +247,32 @@ Status WaitForRecovery(client::StationClient& client, station::StationInstaller&
   });
 }
 
+// The stored generation cannot be read, and a lower one would make the station reject the board.
+// The clock may lag, so the result also exceeds what this directory has issued and a coordinator
+// knows.
+Result<uint32_t> IssueRecoveryGeneration(client::StationClient& client,
+                                         const station::StationDirectory& station,
+                                         const station::NodeName& node) {
+  const std::filesystem::path path = station.GetApiKeyFile().parent_path() /
+                                     (station::FormatNodeName(node) + "-recovery-generation");
+  uint32_t known_generation = 0;
+  if (const Result<Bytes> bytes = ReadFile(path); bytes.IsOk()) {
+    const std::string_view text = ViewText(*bytes);
+    std::from_chars(text.begin(), text.end(), known_generation);
+  }
+  if (const Result<Json> history = client.FetchJson({.path = "/v1/boards/history"});
+      history.IsOk()) {
+    for (const Json& admission : history->at("admissions")) {
+      if (admission.at("node") == station::FormatNodeName(node))
+        known_generation = std::max(known_generation, admission.at("generation").get<uint32_t>());
+    }
+  }
+  const uint32_t generation =
+      std::max(static_cast<uint32_t>(std::time(nullptr)), known_generation + 1);
+  CODEDLM_RETURN_IF_ERROR(WriteFileAtomically(path, {ViewBytes(fmt::format("{}\n", generation))}));
+  return generation;
+}
+
 // Without a store the station can record no approval, so this computer gives the board its files.
 Status ApproveWithoutStore(client::StationClient& client, const ApprovalArguments& arguments,
                            const Result<Json>& status) {
@@ -287,8 +315,8 @@ Status ApproveWithoutStore(client::StationClient& client, const ApprovalArgument
   CODEDLM_RETURN_IF_ERROR(admin::PrepareCoordinatorFiles(station, arguments.replaces_api_key)
                               .AddContext("no board was approved"));
   client.SignCalls(station);
-  // The stored generation cannot be read, and a lower one would make the station reject the board.
-  const auto generation = static_cast<uint32_t>(std::time(nullptr));
+  CODEDLM_ASSIGN_OR_RETURN(const uint32_t generation,
+                           IssueRecoveryGeneration(client, station, name));
   CODEDLM_RETURN_IF_ERROR(installer.InstallPlan(
       {{board.serial, board.address, board.key_fingerprint, generation}}, {name}));
   fmt::print("The board is now {}, generation {}.\n", station::FormatNodeName(name), generation);

@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include <ctime>
 #include <future>
 #include <memory>
 
@@ -7,6 +8,7 @@
 #include "cli/registry_command.h"
 #include "client/station_client.h"
 #include "client/terminal_text.h"
+#include "station/cooperative_certificates.h"
 
 namespace codedlm::cli {
 namespace {
@@ -69,6 +71,20 @@ Result<std::string> RenewHttpsCertificate(const station::StationDirectory& stati
   return "valid until " + client::FormatUnixTime(renewed.at("expires"));
 }
 
+// Fails if the root has expired, and warns if it shortens a renewed certificate.
+Status CheckRootExpiry(const station::CooperativeDirectory& directory) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto root, station::ReadCertificate(directory.GetRootCaFile()));
+  const int64_t expiry = station::GetExpiryUnixSeconds(*root);
+  const std::chrono::seconds lifetime(expiry - std::time(nullptr));
+  if (lifetime >= station::kHttpsLifetime) return {};
+  const std::string message = fmt::format(
+      "the cooperative's root is valid only until {}, and no client accepts a station after that",
+      client::FormatUnixTime(expiry));
+  if (lifetime.count() <= 0) return {StatusCode::kConflict, message};
+  fmt::print(stderr, "warning: {}\n", message);
+  return {};
+}
+
 Status RenewHttpsCertificates(station::CooperativeRegistry& cooperative) {
   // A directory from a backup may lack a removal.
   CODEDLM_RETURN_IF_ERROR(admin::SynchronizeStations(cooperative).GetStatus());
@@ -108,7 +124,7 @@ Status RenewHttpsCertificates(station::CooperativeRegistry& cooperative) {
     }
   }
   fmt::print("{}", client::FormatTable(rows));
-  if (failure_count == 0) return {};
+  if (failure_count == 0) return CheckRootExpiry(cooperative.GetDirectory());
   return MakeError(StatusCode::kUnavailable, "{} of {} certificates were not renewed",
                    failure_count, rows.size() - 1);
 }

@@ -94,6 +94,10 @@ Result<std::string> IssueHttpsChain(const CertifiedKey& root, const CertifiedKey
   // Without a DNS name in the certificate, GnuTLS checks any common name against the permitted
   // domains, and OpenSSL any with a dot, such as an IPv4 address. So there is none.
   CertificateProfile server_profile = MakeExpiringProfile("", kHttpsLifetime);
+  // The health and `cooperative renew` report this date, and no client accepts the chain for
+  // longer.
+  server_profile.expiry_unix_seconds =
+      std::min(server_profile.expiry_unix_seconds, GetExpiryUnixSeconds(*root.certificate));
   server_profile.organization = "codedlm station";
   server_profile.extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                                {NID_key_usage, "critical,digitalSignature"},

@@ -1,6 +1,7 @@
 #include "station/spec_record.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -17,6 +18,16 @@ using ::testing::HasSubstr;
 
 SpecRecord MakeChild(const SpecRecord& parent, const std::string& toml, const std::string& key) {
   return *MakeNextSpec(parent, {toml, "", FormatKeyDigest(key)});
+}
+
+// An update without the store reaches the store only through the coordinators' files.
+TEST(SpecRecordTest, KnownIssueUpdateWithoutTheStoreIsCommittedWithoutItsRollout) {
+  const SpecRecord stored = MakeChild({}, "working", "key");
+  const SpecRecord planned = MakeChild(stored, "broken", "key");
+  ASSERT_EQ(planned.rollout.previous_toml, "working");
+  const SpecRecord committed = FastForwardSpec(stored, *ParseSpecRecord(FormatSpecCopy(planned)));
+  ASSERT_EQ(committed.revision, planned.revision);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(committed.rollout.previous_toml, "working"), "previous_toml");
 }
 
 TEST(SpecRecordTest, RollbackIsANewGenerationWithTheLastWorkingConfigurationAndTheLatestKey) {

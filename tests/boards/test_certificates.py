@@ -73,6 +73,22 @@ def test_the_root_is_valid_only_for_permitted_names(tmp_path, options, valid_nam
             verify_certificate(name)
 
 
+def test_no_certificate_outlasts_the_root_and_a_renewal_reports_its_expiry(tmp_path):
+    cooperative = tmp_path / "cooperative"
+    init = (get_binary_path(), "cooperative", "init", "--directory", cooperative)
+    run_command(*make_clock_launcher(days=-3660), *init)
+    with pytest.raises(LoadToolError, match="root is valid only until"):
+        run_command(get_binary_path(), "cooperative", "renew", "--cooperative", cooperative)
+    station = cooperative / "stations/north"
+    hosts = ",".join(COORDINATOR_HOSTS)
+    run_command(get_binary_path(), "init", "--directory", station, "--coordinator", hosts)
+    root_date, chain_date = (
+        run_command("openssl", "x509", "-noout", "-enddate", "-in", path)
+        for path in (cooperative / "root-ca.pem", station / "coordinator-0/https-chain.pem")
+    )
+    assert chain_date == root_date
+
+
 def test_bad_input_creates_nothing(tmp_path):
     create = (get_binary_path(), "cooperative", "init", "--directory", tmp_path / "cooperative")
     for options, message in (

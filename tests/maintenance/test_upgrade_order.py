@@ -290,6 +290,24 @@ def test_upgrade_does_not_end_an_earlier_drain_of_the_operator(station, tmp_path
     assert station.events == [["coordinator 0"], ["coordinator 1"], ["coordinator 2"]]
 
 
+@pytest.mark.xfail(strict=True, reason="the store does not say who has started a drain")
+def test_upgrade_keeps_the_operators_drain_of_a_partly_upgraded_station(station, tmp_path):
+    station.upgraded_names = {*COORDINATOR_NAMES, *list_device_names(1)}
+    run_drain(station, "--station")
+    run_upgrade(station, tmp_path)
+    assert station.is_drained
+
+
+def test_resume_names_a_coordinator_that_does_not_answer(station):
+    with HTTPServer(("127.0.0.1", 0), BaseHTTPRequestHandler) as closed_server:
+        station.urls[2] = f"http://127.0.0.1:{closed_server.server_port}"
+    command = [get_binary_path(), "resume", "--url", station.urls[0], "--api-key", "key"]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert re.findall(r"coordinator \d does not answer", result.stderr) == [
+        "coordinator 2 does not answer"
+    ]
+
+
 def test_upgrade_keeps_the_operators_drain_of_a_coordinator(station, tmp_path):
     station.data_shard_count = 10
     station.upgraded_names = set(COORDINATOR_NAMES)
