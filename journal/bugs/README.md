@@ -77,6 +77,10 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [idempotency-key-rounds-numbers](idempotency-key-rounds-numbers.md): A reused idempotency key got the answer to another number
 - [interrupted-upgrade-refuses-requests](interrupted-upgrade-refuses-requests.md): A repeated `codedlm upgrade` ended the drain while neither version had enough devices
 - [mixed-version-stream-loses-call](mixed-version-stream-loses-call.md): During an upgrade, a resumed stream lost its tool call or delivered it twice
+- [new-command-cannot-recover-old-station](new-command-cannot-recover-old-station.md): The errors for a broken station of 0.4.0 pointed at each other
+- [old-spare-blocks-upgrade](old-spare-blocks-upgrade.md): A spare of an unsupported release counted as a rebuilding device
+- [old-spare-hangs-recovery](old-spare-hangs-recovery.md): A recovery with spares of an earlier release hung, and the upgrade then refused
+- [older-etcd-spare-never-joins](older-etcd-spare-never-joins.md): A board with an older etcd became a coordinator, and never joined
 - [rename-refused-on-former-version](rename-refused-on-former-version.md): After `enroll` of a renamed station, coordinators of 0.3.0 got no update
 - [shared-prefix-stops-upgraded-station](shared-prefix-stops-upgraded-station.md): A separator of turns in the operator's own text kept every coordinator from starting
 - [single-coordinator-upgrade-starts-with-device](single-coordinator-upgrade-starts-with-device.md): `upgrade` started with a device if the store had one voter
@@ -86,6 +90,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [upgrade-ends-operator-drain](upgrade-ends-operator-drain.md): `upgrade` and `station update --all-at-once` silently ended the operator's drain of the station
 - [upgrade-former-assigner-refuses-request](upgrade-former-assigner-refuses-request.md): A coordinator of 0.2.0 refused a constrained request that waited for the upgrade
 - [upgrade-loses-requests-with-peer](upgrade-loses-requests-with-peer.md): Beside an upgraded peer station, `codedlm upgrade` took the wrong order and ended constrained requests
+- [upgrade-quarantines-honest-coordinator](upgrade-quarantines-honest-coordinator.md): A stricter validator put a correct coordinator in quarantine
 - [upgrade-refuses-chat-with-stop](upgrade-refuses-chat-with-stop.md): The upgrade from 0.2.0 refused a reasoning model's chat with `stop`
 - [upgrade-refuses-schema-with-peer](upgrade-refuses-schema-with-peer.md): During an upgrade, a peer station of the former version got a waiting constrained request refused
 - [upgrade-stalls-on-constrained-request](upgrade-stalls-on-constrained-request.md): A short stall of the last former coordinator blocked the upgrade until a request was refused
@@ -402,6 +407,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [continue-splits-number](continue-splits-number.md): A continued message lost its last space in the prompt, so the client showed a split number
 - [cut-row-shifts-table-columns](cut-row-shifts-table-columns.md): A short table row was shifted if only some rows had a leading pipe
 - [dark-peer-with-other-model-listed](dark-peer-with-other-model-listed.md): A peer with another model was listed for clients while it was unreachable
+- [delegating-station-keeps-stale-streams](delegating-station-keeps-stale-streams.md): A station that answers through a peer keeps the streams of a stale replica
 - [empty-option-takes-question-word](empty-option-takes-question-word.md): `ask --system=` took the question's first word as its value
 - [environment-overrides-directory](environment-overrides-directory.md): A variable sent a command to another station than its `--directory`
 - [home-404-ends-stream-of-peer](home-404-ends-stream-of-peer.md): The home station's 404 ended a stream that a peer had acknowledged
@@ -461,45 +467,52 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 ## Scheduling, memory and the cache
 
 - [actions-of-one-second-misordered](actions-of-one-second-misordered.md): Automatic actions of the same second were listed in the wrong order
-- [starved-bulk-tasks-exceed-memory](starved-bulk-tasks-exceed-memory.md): A saturated owner exceeded its memory
 - [broken-link-fills-devices](broken-link-fills-devices.md): A broken link between two coordinators made them reserve more memory than the devices have
+- [closed-connection-moves-live-owner](closed-connection-moves-live-owner.md): The assigner's own broken link moves a live owner's answers
 - [commit-budget-delays-last-token](commit-budget-delays-last-token.md): An exhausted commit budget delayed an answer's last token by seconds.
 - [disk-wait-hides-broken-link](disk-wait-hides-broken-link.md): A new owner that had just lost its devices waited for their disks, and was not demoted
+- [fast-answer-outruns-standby](fast-answer-outruns-standby.md): A fast answer replaces its standby's open block before its owner notices that commits are delayed
 - [full-cache-pauses-healthy-station](full-cache-pauses-healthy-station.md): A station without any fault paused once its cache was full
 - [headers-fill-body-quota](headers-fill-body-quota.md): Uploads that had sent only headers used up the quota of bodies
+- [hold-time-leaves-one-owner](hold-time-leaves-one-owner.md): A recovered coordinator stayed demoted while a second one failed, which halved the throughput
 - [hosted-batch-blocks-local-user](hosted-batch-blocks-local-user.md): Another station's batch kept a station's own user waiting for memory
 - [idle-owner-hides-pause](idle-owner-hides-pause.md): Stalled requests moved from owner to owner, and the station reported no pause
 - [impaired-coordinator-hosts-jobs](impaired-coordinator-hosts-jobs.md): An impaired coordinator lost its own requests, and then took those of other stations
 - [interrupted-key-change-locks-out](interrupted-key-change-locks-out.md): An interrupted `station update --new-api-key` could not be repeated, and discarded a key that a coordinator used
+- [isolated-background-request-blocks-questions](isolated-background-request-blocks-questions.md): An isolated background request blocks isolated questions
 - [large-body-memory](large-body-memory.md): One request of 2 MB raised a coordinator's memory by up to 333 MB
 - [large-requests-exceed-memory-plan](large-requests-exceed-memory-plan.md): One user's large requests took every coordinator far beyond its memory plan.
 - [late-answers-starve-prompts](late-answers-starve-prompts.md): Late answers paused all prompts until they were refused
 - [link-reset-cancels-connected-client](link-reset-cancels-connected-client.md): A connection reset right after a pause cancelled the call of a connected client.
-- [fast-answer-outruns-standby](fast-answer-outruns-standby.md): A fast answer replaces its standby's open block before its owner notices that commits are delayed
-- [hold-time-leaves-one-owner](hold-time-leaves-one-owner.md): A recovered coordinator stayed demoted while a second one failed, which halved the throughput
 - [long-pass-is-refused](long-pass-is-refused.md): A prompt was refused although its rounds kept finishing, because one pass took longer than the timeout.
 - [lower-k-acknowledges-long-request](lower-k-acknowledges-long-request.md): At a lower k, the station acknowledged requests that its cache could not hold, and then refused them
 - [move-past-standby-recomputes](move-past-standby-recomputes.md): An answer whose owner and standby are demoted together recomputes its open block
 - [move-precedes-standby-state](move-precedes-standby-state.md): An answer returned to a coordinator with a slow port before its state had arrived there, and waited up to 23 s
 - [moves-cancel-cache-round-timeout](moves-cancel-cache-round-timeout.md): A request whose cache needed a withholding device moved between owners, and could be refused within the fault budget.
 - [partitioned-owner-pins-devices](partitioned-owner-pins-devices.md): An owner that was cut off from the other coordinators kept its blocks pinned, and the others paused and refused requests.
-- [residency-wait-never-ends](residency-wait-never-ends.md): A prompt waited forever for cached blocks that evicted each other
-- [repair-waits-for-withheld-share](repair-waits-for-withheld-share.md): A repair waited for a withheld share until its request was refused
-- [recomputations-hide-pause](recomputations-hide-pause.md): An answer recomputed its cache until its refusal, and the station reported no pause
-- [quarantine-hides-pause](quarantine-hides-pause.md): A station with a coordinator in quarantine reported no pause
-- [paused-leader-blocks-audits](paused-leader-blocks-audits.md): A paused leader kept a follower from the store, and a required audit timed out
+- [past-lag-refuses-clients](past-lag-refuses-clients.md): A past lag of the replica refuses clients
 - [paused-coordinator-fills-devices](paused-coordinator-fills-devices.md): With one coordinator paused, the finished requests in its cache kept the others from storing blocks
 - [paused-coordinator-holds-device-cache](paused-coordinator-holds-device-cache.md): The blocks of a paused coordinator filled the devices, and the others refused admitted requests
+- [paused-leader-blocks-audits](paused-leader-blocks-audits.md): A paused leader kept a follower from the store, and a required audit timed out
+- [paused-request-stops-balancing](paused-request-stops-balancing.md): A paused background request or a recomputation stops the balancer
 - [peer-holds-job](peer-holds-job.md): A peer station with full memory accepted jobs, and computed nothing for them
 - [peer-identifies-user](peer-identifies-user.md): A peer station could tell which user had sent a delegated prompt
 - [power-cuts-reset-recomputation-limit](power-cuts-reset-recomputation-limit.md): Repeated power cuts kept a request running that never passed its furthest position.
+- [quarantine-hides-pause](quarantine-hides-pause.md): A station with a coordinator in quarantine reported no pause
 - [queue-limit-ignores-memory](queue-limit-ignores-memory.md): The queue grew far beyond `max_queued_requests` when memory limited the running requests.
 - [ready-peer-hides-paused-owner](ready-peer-hides-paused-owner.md): A coordinator without devices reported `ready` because a peer station was ready, and got requests that it could not run
+- [recomputations-hide-pause](recomputations-hide-pause.md): An answer recomputed its cache until its refusal, and the station reported no pause
+- [repair-waits-for-withheld-share](repair-waits-for-withheld-share.md): A repair waited for a withheld share until its request was refused
+- [residency-wait-never-ends](residency-wait-never-ends.md): A prompt waited forever for cached blocks that evicted each other
 - [returning-devices-start-reencoding](returning-devices-start-reencoding.md): Devices that returned one by one after a long outage started a re-encoding
 - [slow-devices-delay-token](slow-devices-delay-token.md): Two slow devices and a liar delayed one token beyond the simulator's limit
+- [slow-devices-prolong-demotion](slow-devices-prolong-demotion.md): Devices that are slow for all coordinators prolong a demotion
 - [slow-link-shard-download-collapses](slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
 - [slow-sample-excludes-peer](slow-sample-excludes-peer.md): A peer station that was slow for a moment got no job for an hour
 - [stalled-requests-refuse-queue](stalled-requests-refuse-queue.md): Two stalled requests got the whole queue refused
+- [standby-cannot-run-request](standby-cannot-run-request.md): A request gets a standby that cannot run it
+- [starved-bulk-tasks-exceed-memory](starved-bulk-tasks-exceed-memory.md): A saturated owner exceeded its memory
+- [storeless-coordinator-hides-pause](storeless-coordinator-hides-pause.md): A coordinator without the store hides the pause of queued requests
 - [takeover-waits-for-prompts](takeover-waits-for-prompts.md): An answer that moved without its open block waited for two passes of prompts
 - [tie-blocks-reencoding](tie-blocks-reencoding.md): A coordinator without the store blocked a re-encoding
 
@@ -529,6 +542,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [added-token-text-corrupted](added-token-text-corrupted.md): Added tokens with Latin letters were corrupted
 - [batch-result-spans-lines](batch-result-spans-lines.md): A batch of Messages wrote an output file that was not JSONL
 - [config-decoding-settings-ignored](config-decoding-settings-ignored.md): Decoding settings in `config.json` were ignored
+- [continued-think-reasoning-becomes-content](continued-think-reasoning-becomes-content.md): The chat page's continuation turned a draft into the answer
 - [foreign-call-delivered-as-content](foreign-call-delivered-as-content.md): A call in another family's form was delivered as content
 - [inaccurate-weights-only-warn](inaccurate-weights-only-warn.md): An inaccurate 4-bit or 5-bit import only warned
 - [ministral-call-delivered-as-content](ministral-call-delivered-as-content.md): Ministral 3's own call format was delivered as content
@@ -536,6 +550,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [nested-end-token-ignored](nested-end-token-ignored.md): The end tokens in `text_config` were ignored
 - [non-strict-call-breaks-schema](non-strict-call-breaks-schema.md): A call that broke its function's schema was delivered
 - [normalized-added-token-shifts-ids](normalized-added-token-shifts-ids.md): Normalized added tokens gave other ids
+- [normalized-end-token-becomes-text](normalized-end-token-becomes-text.md): A template's end token became text
 - [outline-drops-descriptions](outline-drops-descriptions.md): Descriptions and rules of a schema never reached the model
 - [pytorch-copy-compared-by-samples](pytorch-copy-compared-by-samples.md): A `.bin` file was compared on 4 KiB of each matrix
 - [quoted-tag-ends-reasoning](quoted-tag-ends-reasoning.md): Ordinary tokens that spelled `</think>` ended the reasoning
@@ -625,6 +640,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [docx-text-box-joins-number](docx-text-box-joins-number.md): A DOCX text box joined the number before its anchor
 - [library-collapses-text-table](library-collapses-text-table.md): `library add` collapsed the spaces of a text table
 - [library-csv-wrong-header](library-csv-wrong-header.md): Passages of a table had a wrong header, or none
+- [library-numeric-header-replaced](library-numeric-header-replaced.md): A passage had the header of the previous table
 - [library-passage-loses-strike-mark](library-passage-loses-strike-mark.md): A passage that started inside struck-out text had no mark
 - [library-serves-cropped-text](library-serves-cropped-text.md): `library add` served text that was cropped from a page
 - [library-sideways-table](library-sideways-table.md): `library add` lost the rows and exponents of sideways text
@@ -637,6 +653,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [pdf-empty-cells-shift-unmarked](pdf-empty-cells-shift-unmarked.md): Values of a PDF table moved to other columns without a mark
 - [pdf-font-text-dropped](pdf-font-text-dropped.md): Text in a font with a predefined CMap was dropped
 - [pdf-footnote-number-joins-value](pdf-footnote-number-joins-value.md): A note's raised mark joined the value after it
+- [pdf-layout-changes-meaning](pdf-layout-changes-meaning.md): Some layouts still change a document's meaning without a mark
+- [pdf-next-page-gets-wrong-header](pdf-next-page-gets-wrong-header.md): A table's next page got headings that no longer applied
 - [pdf-struck-out-text](pdf-struck-out-text.md): Struck-out text and pictures of a PDF had no mark
 - [windows-1252-leaders-refused](windows-1252-leaders-refused.md): The chat page refused a Windows-1252 file with a row of ellipses
 

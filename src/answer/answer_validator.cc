@@ -44,8 +44,10 @@ class ValueValidator {
   schema::StepBudget validation_budget_;
 };
 
-Status CheckNoCallRemnant(const AnswerFormat& format, std::string_view text, bool is_truncated) {
+Status CheckNoCallRemnant(const text::TextCodec& codec, const AnswerFormat& format,
+                          std::string_view text, bool is_truncated) {
   const std::optional<size_t> offset = FindCallRemnant(format, text, 0, text.size());
+  if (!offset && !codec.HasTokenRules()) return {};
   CODEDLM_ASSIGN_OR_RETURN(const std::string call, offset ? std::string(text.substr(*offset))
                                                           : FindForeignCall(format, text));
   if (call.empty()) return {};
@@ -56,14 +58,15 @@ Status CheckNoCallRemnant(const AnswerFormat& format, std::string_view text, boo
 }
 
 // Checks that the model's calls are exactly those of `answer`, and that their number is permitted.
-Status CheckCallStructure(const AnswerFormat& format, const AnswerParser& parser,
-                          const AnswerDelta& answer, bool is_truncated) {
+Status CheckCallStructure(const text::TextCodec& codec, const AnswerFormat& format,
+                          const AnswerParser& parser, const AnswerDelta& answer,
+                          bool is_truncated) {
   const std::string_view withheld_text = parser.GetWithheldText();
   CODEDLM_RETURN_IF_ERROR(
-      CheckNoCallRemnant(format, answer.content + std::string(withheld_text), is_truncated));
+      CheckNoCallRemnant(codec, format, answer.content + std::string(withheld_text), is_truncated));
   // A turn that ends in its reasoning has its calls there.
   if (parser.IsInReasoning() && !is_truncated)
-    CODEDLM_RETURN_IF_ERROR(CheckNoCallRemnant(format, answer.reasoning, is_truncated));
+    CODEDLM_RETURN_IF_ERROR(CheckNoCallRemnant(codec, format, answer.reasoning, is_truncated));
   if (!withheld_text.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "the answer {}has text that is no tool call: {}",
                      is_truncated ? "reached max_tokens, and " : "",
@@ -86,6 +89,7 @@ Status CheckCallStructure(const AnswerFormat& format, const AnswerParser& parser
 // token may precede each valid call, as Llama's <|python_tag|> does.
 Status CheckHiddenCallTags(const text::TextCodec& codec, const AnswerFormat& format,
                            std::span<const TokenId> tokens, size_t call_count) {
+  if (!codec.HasTokenRules()) return {};
   text::AnswerDecoder decoder(codec, {.reasoning_start = format.reasoning_start});
   size_t tag_count = 0;
   for (const TokenId token : tokens) {
@@ -140,7 +144,7 @@ Status ValidateAnswer(const text::TextCodec& codec, const StopOptions& stop,
   CODEDLM_ASSIGN_OR_RETURN(const AnswerFormat format, DecodeAnswerFormat(format_text));
   AnswerParser parser(codec, stop, format);
   const AnswerDelta answer = ParseTokens(parser, tokens);
-  CODEDLM_RETURN_IF_ERROR(CheckCallStructure(format, parser, answer, is_truncated));
+  CODEDLM_RETURN_IF_ERROR(CheckCallStructure(codec, format, parser, answer, is_truncated));
   CODEDLM_RETURN_IF_ERROR(CheckHiddenCallTags(codec, format, tokens, answer.tool_calls.size()));
 
   ValueValidator validator;

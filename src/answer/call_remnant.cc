@@ -21,7 +21,7 @@ constexpr auto kForeignCallPatterns = std::to_array<std::string_view>({
     // {"rain": {"z": 1}}
     R"(\{~["']NAME["']~:~\{)",
     // rain(z=1) as a statement or in a list, but not the signature rain(z)
-    R"((?:\A|\n|\[|>|print\()~`?(?:[a-z_]{1,16}\.)?NAME\(~)"
+    R"((?:\A|\n|\[|>|print\()~`?(?:(?:default_api|functions|tools)\.)?NAME\(~)"
     R"((?:[A-Za-z0-9_]{1,64}~=|["'{0-9-]|\)`?(?:[\]\n,)<]|\z)))",
     // <function=rain>, <invoke name="rain">, <name>rain</name> and <rain z="1">
     R"(<[a-z_:]{1,32}(?:=| name=)QNAME|<[a-z_]{0,16}(?:name|call)>~NAME|<NAME[ />])",

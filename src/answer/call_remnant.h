@@ -14,8 +14,8 @@ std::optional<size_t> FindCallRemnant(const AnswerFormat& format, std::string_vi
                                       size_t begin, size_t end);
 
 // Returns the first call of an offered function in valid UTF-8 `text` that has the form of another
-// model family or of a programming language, or an empty string. Unlike FindCallRemnant it does not
-// affect the split of an answer, so it can learn forms without changing a stored answer.
+// model family or of a programming language, or an empty string. It decides an answer's finish
+// reason, which audits and receipts repeat, so a new form needs a new version of the text bundle.
 Result<std::string> FindForeignCall(const AnswerFormat& format, std::string_view text);
 
 // Returns whether the special token `name` marks a call, and the text of `format` omits it.

@@ -52,7 +52,8 @@ std::vector<std::string> SplitAlignedCells(std::string_view line) {
 }
 
 bool HasCellBars(const std::string& line) {
-  return (" " + line + " ").find(" | ") != std::string::npos;
+  const bool is_markdown_row = line.starts_with('|') && line.ends_with('|');
+  return is_markdown_row || (" " + line + " ").find(" | ") != std::string::npos;
 }
 
 // `line` has a character other than white space at its end.

@@ -13,6 +13,7 @@ namespace {
 
 // Those of document_text.js and the readers that can be longer than a passage.
 constexpr std::array<std::string_view, 2> kEnclosingMarks = {"[struck out: ", "[comment: "};
+constexpr std::string_view kStrikeMark = "~~";
 constexpr size_t kMaxShortMarkBytes = 80;
 constexpr size_t kMaxLabelBytes = 150;
 // A longer context would leave room for too few rows.
@@ -34,6 +35,17 @@ std::string_view FindOpenMark(std::string_view text) {
     }
   }
   return depth > 0 ? open_mark : "";
+}
+
+// Returns the number of Markdown's marks around struck-out text. More tildes are a rule or a fence.
+size_t CountStrikeMarks(std::string_view text) {
+  size_t count = 0;
+  for (size_t index = text.find('~'); index != std::string_view::npos;) {
+    const size_t end = std::min(text.find_first_not_of('~', index), text.size());
+    count += end - index == kStrikeMark.size() ? 1 : 0;
+    index = text.find('~', end);
+  }
+  return count;
 }
 
 // Whether ending a passage before the white space at `index` keeps each value with its unit, its
@@ -156,13 +168,17 @@ class PassagePacker {
       }
       if (GetFreeBytes() < kMaxPassageBytes / 2) ClosePassage();
       if (start.size() + text.size() <= GetFreeBytes()) continue;
-      const size_t end = FindPassageEnd(text, GetFreeBytes() - start.size() - 1);
+      const size_t end =
+          FindPassageEnd(text, GetFreeBytes() - start.size() - kStrikeMark.size() - 1);
       const std::string part = start.append(text.substr(0, end));
       const std::string_view open_mark = FindOpenMark(part);
-      AppendLine(open_mark.empty() ? part : part + "]");
+      const bool is_struck =
+          CountStrikeMarks(part) % 2 == 1 && text.find(kStrikeMark, end) != std::string_view::npos;
+      const std::string strike_mark(is_struck ? kStrikeMark : "");
+      AppendLine(part + strike_mark + (open_mark.empty() ? "" : "]"));
       ClosePassage();
       text.remove_prefix(std::min(text.size(), text.find_first_not_of(" \t\n", end)));
-      start = prefix + std::string(open_mark);
+      start.assign(prefix).append(open_mark).append(strike_mark);
     }
   }
 

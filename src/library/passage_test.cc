@@ -99,6 +99,22 @@ TEST(SplitPageTest, LongTableKeepsItsCaptionHeaderAndWholeRows) {
   }
 }
 
+TEST(SplitPageTest, HeadingsThatAreQuantitiesAreRepeated) {
+  const std::string page =
+      "Copper\nProduct | 15 L | 20 L\nOxide | 30 g | 40 g\nWeeds\n"
+      "Herbicide | 100 L | 200 L\n" +
+      RepeatText("No. 1 | 1 L | 2 L\n", 99) + "Lastcide | 3 L | 6 L";
+  EXPECT_THAT(FindPassage(SplitPage(page), "Lastcide"), HasSubstr("| 100 L | 200 L\nNo. 1"));
+}
+
+TEST(SplitPageTest, MarkdownKeepsItsHeaderAndItsStrike) {
+  const std::string table =
+      "|Product|g/ha|\n|-|-|\n" + RepeatText("|Oil|1|\n", 200) + "|Lastcide|2|";
+  EXPECT_THAT(FindPassage(SplitPage(table), "Lastcide"), HasSubstr("|Product|g/ha|"));
+  const std::string prose = "~~" + RepeatText("Hoe well. ", 200) + "Use Lastcide.~~ Mulch.";
+  EXPECT_THAT(FindPassage(SplitPage(prose), "Lastcide"), ::testing::StartsWith("~~Hoe"));
+}
+
 TEST(SplitPageTest, KeepsTheSpacesThatAlignColumns) {
   const std::string table = "        N     P\nMaize   120\nBeans         60";
   EXPECT_THAT(SplitPage(table + "  \r\n"), ElementsAre(table));

@@ -46,6 +46,26 @@ bool HasHeadingsFor(const TableRow& row, const TableRow& previous) {
   return !headings.empty() && HasOnlyYears(row);
 }
 
+// Returns the text of each value without its number, such as "L" for "100 L".
+std::vector<std::string> ListUnits(const TableRow& row) {
+  std::vector<std::string> units;
+  for (std::string cell : std::span(row.cells).subspan(1)) {
+    if (!IsValueCell(cell)) continue;
+    std::erase_if(cell, [](uint8_t byte) {
+      return std::isdigit(byte) != 0 || byte == '.' || byte == ',' || byte == ' ';
+    });
+    units.push_back(std::move(cell));
+  }
+  return units;
+}
+
+// Whether `row` may have headings such as "100 L" and "200 L": one unit, which `previous` lacks.
+bool HasQuantityHeadings(const TableRow& row, const TableRow& previous, const TableRow& header) {
+  const std::vector<std::string> units = ListUnits(row);
+  if (units.size() < 2 || std::ranges::count(units, units[0]) != std::ssize(units)) return false;
+  return units != ListUnits(previous) || units == ListUnits(header);
+}
+
 // Such a line only separates a header from its rows.
 bool IsRuleLine(const TableRow& row) {
   return row.text.find_first_not_of(" \t-=_+|:") == std::string::npos;
@@ -111,7 +131,8 @@ void TableContext::AddBodyRow(const TableRow& row) {
   }
   const bool has_header_corner = row.cells[0].empty() || row.cells[0] == header_[0]->cells[0];
   const bool has_headings = !HasValues(row) && HasHeadingsFor(row, *previous_row_);
-  if (has_headings || (is_separated && (has_header_corner || HasOnlyYears(row))))
+  if (has_headings || (is_separated && (has_header_corner || HasOnlyYears(row) ||
+                                        HasQuantityHeadings(row, *previous_row_, *header_[0]))))
     inner_headers_.push_back(&row);
   while (inner_headers_.size() > kMaxInnerHeaderCount + recent_lines_.size())
     inner_headers_.erase(inner_headers_.begin());

@@ -20,6 +20,12 @@ text::TextCodec CreateMinistralCodec(int bundle_version, const std::string& repl
        {"chat_template", MakeChatTemplate(kMinistralCall, reply_start)}});
 }
 
+text::TextCodec CreateVersionedCodec(int bundle_version, const char* call) {
+  return text::CreateTestCodec(
+      {"<s>", "</s>", "[TOOL_CALLS]"}, {},
+      {{"version", bundle_version}, {"chat_template", MakeChatTemplate(call)}});
+}
+
 // Returns "REASONING|CONTENT|CALLS", or "error: MESSAGE".
 std::string DescribeTaggedAnswer(const text::TextCodec& codec, std::string_view members,
                                  const std::string& text) {
@@ -59,14 +65,16 @@ TEST(AnswerTagsTest, RequiredMinistralCallStartsInThePrompt) {
 }
 
 TEST(AnswerTagsTest, CallWithHiddenTagsIsNeverContent) {
-  const text::TextCodec codec = CreateMinistralCodec(1);
+  const text::TextCodec codec =
+      text::CreateTestCodec({"<s>", "</s>", "[TOOL_CALLS]", "[ARGS]"}, {},
+                            {{"version", 4}, {"chat_template", MakeChatTemplate(kTaggedCall)}});
   for (const std::string& text : {kValveCall, std::string("[TOOL_CALLS]other[ARGS]7")})
     EXPECT_THAT(DescribeTaggedAnswer(codec, kValveTools, text), IsMalformedCallError()) << text;
 }
 
 TEST(AnswerTagsTest, CallInAnotherFamilysFormIsNeverContent) {
   for (const char* call : {kTaggedCall, kMistralCall, kLlamaCall}) {
-    const text::TextCodec codec = CreateChatCodec(call);
+    const text::TextCodec codec = CreateVersionedCodec(4, call);
     for (const char* text :
          {R"(close_valve{"field": "north"})", "close_valve\n```json\n{\"field\": 1}\n```",
           R"({"close_valve": {"field": "north"}})", "```tool_code\nclose_valve(field=1)\n```",
@@ -80,15 +88,21 @@ TEST(AnswerTagsTest, CallInAnotherFamilysFormIsNeverContent) {
     for (const std::string text :
          {"I can use close_valve() or `now`.", R"(The result of now: {"hour": 3})",
           "I called close_valve(field=1) earlier.", "It may snow{}",
-          "`close_valve(field)` stops the water.", "now (at 3) it rains"}) {
+          "`close_valve(field)` stops the water.", "now (at 3) it rains",
+          "```python\nclock.now(5)\n```"}) {
       EXPECT_EQ(DescribeTaggedAnswer(codec, kValveTools, text), "|" + text + "|");
     }
   }
 }
 
+TEST(AnswerTagsTest, EarlierBundleKeepsTheFinishReasonOfAForeignCall) {
+  EXPECT_EQ(DescribeTaggedAnswer(CreateVersionedCodec(3, kTaggedCall), kValveTools, "now(x=1)"),
+            "|now(x=1)|");
+}
+
 TEST(AnswerTagsTest, KnownIssueCallInAnUnlistedFormIsContent) {
-  const std::string answer =
-      DescribeTaggedAnswer(CreateChatCodec(kTaggedCall), kValveTools, "close_valve --field north");
+  const std::string answer = DescribeTaggedAnswer(CreateVersionedCodec(4, kTaggedCall), kValveTools,
+                                                  "close_valve --field north");
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, IsMalformedCallError()), "close_valve --field");
 }
 
@@ -100,6 +114,15 @@ TEST(AnswerTagsTest, ThinkBlockIsReasoningAndItsCallIsADraft) {
     EXPECT_EQ(DescribeTaggedAnswer(codec, kValveTools, "[THINK]" + kValveCall + "[/THINK]No."),
               kValveCall + "|No.|");
   }
+}
+
+TEST(AnswerTagsTest, ReasoningIsContinuedWithTheModelsOwnTag) {
+  const Result<CompletionRequest> request = ParseCompletionRequest(
+      R"({"messages": [{"role": "user", "content": "Q"},
+          {"role": "assistant", "content": "<think>Perhaps"}], "continue_final_message": true})",
+      CreateMinistralCodec(4), {});
+  ASSERT_TRUE(request.IsOk());
+  EXPECT_EQ(request->response.reasoning_start, text::ReasoningStart::kInPrompt);
 }
 
 TEST(AnswerTagsTest, OnlyItsTokenEndsReasoningThatATokenOpened) {

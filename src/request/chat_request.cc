@@ -399,6 +399,12 @@ Result<ChatPrompt> ReadChat(ParameterReader& reader, const text::TextCodec& code
   if (call_format == text::ToolCallFormat::kMistral ||
       call_format == text::ToolCallFormat::kMinistral)
     ConvertToMistralIds(messages);
+  // A client cannot know the model's tags, and continues any reasoning after <think>.
+  if (std::string& content = messages.back().content;
+      options.ending == Ending::kContinuation && content.starts_with(text::kReasoningStartTag) &&
+      content.find(text::kReasoningEndTag) == std::string::npos) {
+    content.replace(0, text::kReasoningStartTag.size(), codec.GetReasoningTags().start);
+  }
 
   // The operator may write separators of turns, so the chat is checked with those masked.
   text::ChatMessage masked_message = messages.front();

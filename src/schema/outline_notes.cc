@@ -76,7 +76,8 @@ bool NeedsKeywordNote(std::string_view keyword) {
 std::string NormalizeName(std::string_view name) {
   std::string letters;
   for (const uint8_t byte : name) {
-    if (byte != ' ' && byte != '_' && byte != '-') letters += static_cast<char>(std::tolower(byte));
+    if (byte != '"' && byte != ' ' && byte != '_' && byte != '-')
+      letters += static_cast<char>(std::tolower(byte));
   }
   return letters;
 }

@@ -279,12 +279,18 @@ TEST_F(EtcdClusterTest, SpaceAlarmOfAnAbsentOrRemovedMemberIsCleared) {
 TEST_F(EtcdClusterTest, ReportsFailedWritesUntilItsOwnProbeSucceeds) {
   StartCluster(3);
   SaveKey(0, "a");
-  // Only etcd knows this cause: the request exceeds its size limit.
-  const auto position = AwaitResult<Result<StorePosition>>([&](auto on_done) {
-    GetStore(0).CommitTransaction({.puts = {{"large", std::string(1700000, 'v')}}}, on_done);
-  });
-  ASSERT_FALSE(position.IsOk());
-  EXPECT_EQ(GetStore(0).CheckCommits().GetMessage(), position.GetStatus().GetMessage());
+  // Only etcd knows this cause: a space alarm, which the voters may clear before the write.
+  Status failure;
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    static_cast<void>(
+        CallGateway(0, "/v3/maintenance/alarm",
+                    R"({"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "12345"})"));
+    failure = AwaitResult<Result<StorePosition>>([&](auto on_done) {
+                GetStore(0).CommitTransaction({.puts = {{"a", "v"}}}, on_done);
+              }).GetStatus();
+    return failure.GetMessage().find("space exceeded") != std::string::npos;
+  }));
+  EXPECT_EQ(GetStore(0).CheckCommits().GetMessage(), failure.GetMessage());
   ASSERT_TRUE(testing::RunLoopUntil(loop_, [&] { return GetStore(0).CheckCommits().IsOk(); }));
 
   const uint32_t device_count = std::exchange(online_device_count_, 0);

@@ -351,6 +351,19 @@ bool OverridesPostProcessor(const Json& config) {
           name.starts_with("GPTNeoX"));
 }
 
+// After a normalizer that prepends a space, the start and end tokens of a template would not match.
+void MatchTurnTokensInRawText(TextBundle& bundle) {
+  if (!GetMember(bundle.tokenizer, "added_tokens").is_array()) return;
+  for (const char* name : {"bos_token", "eos_token"}) {
+    const auto entry = bundle.special_tokens.find(name);
+    if (entry == bundle.special_tokens.end()) continue;
+    for (Json& token : bundle.tokenizer["added_tokens"]) {
+      if (GetMember(token, "normalized") == true && GetTokenContent(token) == entry->second)
+        token["normalized"] = false;
+    }
+  }
+}
+
 Result<TextBundle> ReadSourceDirectory(const fs::path& directory) {
   CODEDLM_ASSIGN_OR_RETURN(const Json config, ReadTokenizerConfig(directory));
   TextBundle bundle;
@@ -374,6 +387,7 @@ Result<TextBundle> ReadSourceDirectory(const fs::path& directory) {
     CODEDLM_RETURN_IF_ERROR(AppendSpecialToken(bundle, "bos_token", bundle.leading_tokens));
   }
   AppendNamedSpecialTokens(config, bundle.tokenizer);
+  MatchTurnTokensInRawText(bundle);
   return bundle;
 }
 
@@ -394,7 +408,7 @@ bool NeedsTokenRules(const TextBundle& bundle) {
       return true;
     }
   }
-  return has_rule_tag(bundle.chat_template) || has_rule_tag(bundle.tool_chat_template);
+  return !bundle.chat_template.empty() || !bundle.tool_chat_template.empty();
 }
 
 }  // namespace

@@ -27,6 +27,7 @@ struct TextBundle {
   // - An added token has its own text, and a "normalized" one is matched after normalization.
   // - A reasoning tag that has a token is recognized by that token.
   // - The template may have kMistralReasoningTags and ToolCallFormat::kMinistral.
+  // - A call in another family's form makes an answer invalid.
   bool has_token_rules = false;
 };
 

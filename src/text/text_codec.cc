@@ -89,7 +89,8 @@ Status TextCodec::LoadBundle(ByteView bytes) {
       special_tokens.emplace(token, name);
   }
   special_tokens_ = std::make_shared<std::map<TokenId, std::string>>(std::move(special_tokens));
-  if (bundle.has_token_rules) LoadReasoningTags();
+  has_token_rules_ = bundle.has_token_rules;
+  if (has_token_rules_) LoadReasoningTags();
   if (GetChatSupport().IsOk()) LoadTextMarkers();
   return {};
 }

@@ -51,6 +51,7 @@ class TextCodec {
   const ReasoningTags& GetReasoningTags() const { return reasoning_tags_; }
   // The ids of those tags, if each is an added token and the bundle has its token rules.
   const std::optional<ReasoningTokens>& GetReasoningTokens() const { return reasoning_tokens_; }
+  bool HasTokenRules() const { return has_token_rules_; }  // See TextBundle.
   bool AddsLeadingSpace() const { return tokenizer_->AddsLeadingSpace(); }
 
   // Encodes a completion prompt: the model's leading tokens, unless `text` starts with them, then
@@ -102,6 +103,7 @@ class TextCodec {
   std::vector<std::string> text_markers_;
   ReasoningTags reasoning_tags_;
   std::optional<ReasoningTokens> reasoning_tokens_;
+  bool has_token_rules_ = false;
   Json sampling_defaults_;
   std::shared_ptr<const TextCodec> redundant_copy_;  // May be null.
 };

@@ -89,6 +89,7 @@ def make_bound_control(path, text):
 HALF = make_math("f", make_math("num", "1"), make_math("den", "2"))
 # Each file's body, and its expected text.
 CASES = {
+    "tiny": (make_paragraph(make_run("20 L", make_value("sz", 2))), "20 L[unreadable: tiny text]"),
     "styles": (
         make_paragraph("10", make_run(9, make_value("rStyle", "Raised")))
         + make_paragraph(make_run(5, make_value("rStyle", "Cut")), "2 kg")

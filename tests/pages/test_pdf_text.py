@@ -104,6 +104,23 @@ OPERATOR_CASES = {
         make_touching_cells(["Crop", "Plots", "kg"], ["Rice", "1", "200"]),
         ["Crop | Plots | kg\nRice | 1 | 200"],
     ),
+    "accounts": (
+        make_pdf(
+            [
+                b"ET "
+                + b" ".join(
+                    b"BT /F2 10 Tf %d %d Td (%s) Tj ET" % (50 + 63 * column_index, top, text)
+                    for top, row in (
+                        (700, (b"Member", b"Credit", b"Debt")),
+                        (686, (b"Ana", b" $   12.5 ", b" $    7.0 ")),
+                    )
+                    for column_index, text in enumerate(row)
+                )
+                + b" BT"
+            ]
+        ),
+        ["Member | Credit | Debt\nAna | $ 12.5 | $ 7.0"],
+    ),
     "cropped": (
         make_pdf([b"(5 L) Tj 0 -450 Td (2 L) Tj"], page_entries=b"/CropBox [0 0 612 500]"),
         ["2 L"],
@@ -212,6 +229,12 @@ HTML_CASES = {
     "<tr><td>Beta<td>Rice</table>": "Alpha | Maize | 0.8 | 21\nBeta | Rice | 0.8 | 21",
     "<table border style='word-break:break-all'><tr><td>Rice<td width=21>120<tr><td>Oats<td>1"
     "</table>": "Rice | 12 [unreadable: number that may continue in the next line] 0\nOats | 1",
+    "20 <u>+</u> 5 g": "20 ± 5 g",
+    "2 L<p style='zoom:0.1'>20 L": "2 L\n20 L[unreadable: tiny text]",
+    "<p>Soil test of the northern plot, in March<p style='margin-top:200px'>Zinc "
+    "<span style='display:inline-block;width:90px;height:12px;background:red'></span>": (
+        "Soil test of the northern plot, in March\nZinc [unreadable: picture]"
+    ),
     "<div style='border:1px solid;border-radius:8px;padding:8px;background:#eef'>7 L</div>": "7 L",
 }
 
@@ -251,6 +274,59 @@ def test_printed_pages_arrive_whole(chat_page, tmp_path):
     assert readings["cases.pdf"].pages == list(HTML_CASES.values())
     assert readings["prose.pdf"].pages[0].split() == PROSE.split() * 24
     assert readings["prose.pdf"].notices == []
+
+
+def test_next_page_repeats_only_the_headings_that_still_apply(chat_page):
+    def format_table(rows):
+        lines = (
+            "<tr>" + "".join(f"<td width=120>{text}" for text in row.split(",")) for row in rows
+        )
+        return f"<table border cellspacing=0 style='break-after:page'>{''.join(lines)}</table>"
+
+    header = "Product,kg/ha,Days"
+    for first_rows, second_row, expected in (
+        ([header, "Coffee,,", "Oil,1,7", "Maize,,", "Soap,2,7"], "Lime,3,7", [header, "Maize,,"]),
+        ([header, "Oil,1,7", "Product,g/ha,Days", "Soap,2,7"], "Lime,3,7", ["Product,g/ha,Days"]),
+        ([header, "Oil,1,7"], "Bag,25 kg,50 kg", []),
+    ):
+        html = format_table(first_rows) + format_table([second_row, "Urea,4,9"])
+        text = read_with_page(chat_page, "a.pdf", print_html(chat_page, html)).pages[1]
+        rows = [",".join(map(str.strip, line.split("|"))) for line in text.splitlines()]
+        assert rows == [*expected, second_row, "Urea,4,9"]
+
+
+def test_rows_that_a_merged_cell_joins_are_marked(chat_page):
+    html = (
+        "<table rules=rows cellpadding=6><tr><td>Crop<td>Pest<td>Dose<td>Days"
+        "<tr><td rowspan=3>Coffee<td>Rust<td>1.5<td rowspan=3>21"
+        "<tr><td>Borer<td>2.0<tr><td>Miner<td>0.8</table>"
+    )
+    assert has_mark(read_with_page(chat_page, "a.pdf", print_html(chat_page, html)).pages[0])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/pdf-layout-changes-meaning.md"
+)
+@pytest.mark.parametrize(
+    ("html", "expected"),
+    [
+        pytest.param(
+            "<table cellpadding=9><tr><td>Product<td>Bud<td>Flower<td>Fruit<tr><td>Oil<td>1<td>2"
+            "<td>3<tr><td>Soap<td colspan=3 align=center>No<tr><td>Lime<td>4<td>5<td>6</table>",
+            "Soap | No | No | No",
+            id="merged-cell",
+        ),
+        pytest.param(
+            f"<p style='float:right;width:120px'>40 ml is the most for a knapsack<p>{PROSE * 4}",
+            "40 ml is the most for a knapsack",
+            id="text-box",
+        ),
+        pytest.param("Red is banned: <font color=red>oil</font>, soap", "red: oil", id="color"),
+    ],
+)
+def test_meaning_of_a_layout_arrives_or_is_marked(chat_page, html, expected):
+    [text] = read_with_page(chat_page, "a.pdf", print_html(chat_page, html)).pages
+    assert expected in " ".join(text.split()) or has_mark(text)
 
 
 def test_generated_tables_have_no_unmarked_change(chat_page, tmp_path):

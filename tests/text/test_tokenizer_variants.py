@@ -54,6 +54,17 @@ def test_added_words_keep_their_text(tmp_path, family):
     assert output["text"].lstrip() == text
 
 
+def test_normalized_end_token_is_matched_without_a_space(tmp_path):
+    tokenizer = build_tokenizer("llama2")
+    description = json.loads(tokenizer.to_str())
+    for token in description["added_tokens"]:
+        token["normalized"] = True
+    config = {"chat_template": CHAT_TEMPLATE, "eos_token": "</s>"}
+    write_json_files(tmp_path, {"tokenizer.json": description, "tokenizer_config.json": config})
+    [output] = tokenize_requests(tmp_path, [{"messages": CHAT}])
+    assert output["token_ids"][-1] == tokenizer.token_to_id("</s>")
+
+
 def test_added_token_that_is_also_a_byte_is_refused(tmp_path):
     tokenizer = build_tokenizer("qwen")
     tokenizer.add_tokens(["µ"])

@@ -12,6 +12,9 @@ const NOTICE_MARK = /\[(unreadable: [^\]\n]+|columns unclear|rows unclear)\]/g;
 const MAX_EXCERPT_COUNT = 3;
 const EXCERPT_LENGTH = 30;
 
+export const UNDERLINED_SIGNS = {"+": "±", "<": "≤", ">": "≥"};
+// In points. Smaller text prints as a smudge.
+export const MIN_FONT_SIZE = 2;
 export const COLUMNS_UNCLEAR = "[columns unclear]";
 export const ROWS_UNCLEAR = "[rows unclear]";
 

@@ -1,13 +1,12 @@
 // Converts a DOCX paragraph's runs to text. A run has a `text`, and the members of StyleSheet.resolveRun unless it is a mark.
 
-import {convertSymbolCode, formatRuns, groupAdjacent, markUnreadable} from "./document_text.js";
+import {MIN_FONT_SIZE, UNDERLINED_SIGNS, convertSymbolCode, formatRuns, groupAdjacent, markUnreadable} from "./document_text.js";
 
 // These fonts store a character as its code, or as U+F000 plus its code.
 const SYMBOL_FONT = /^(symbol( ?mt)?|w[ie](ng|b)dings.*|.*dingbats.*|marlett|monotype sorts|mt extra|bookshelf symbol.*|ms reference specialty)$/i;
 const WINGDINGS_2_CHARACTERS = {0x4f: "✗", 0x50: "✓", 0x51: "☒", 0x52: "☑", 0x53: "☒", 0x54: "☒", 0xa3: "☐"};
 // Private use characters, and overrides that reverse the order of digits.
 const UNREADABLE_CHARACTER = /[\p{Co}\u202e]/u;
-const UNDERLINED_SIGNS = {"+": "±", "<": "≤", ">": "≥"};
 // In half points. A smaller shift of text in the same size only aligns it.
 const MIN_SCRIPT_POSITION = 4;
 const MAX_SCRIPT_SIZE_RATIO = 0.85;
@@ -58,8 +57,10 @@ function markDigitBoundary(left, right) {
 }
 
 function markDoubts(runs) {
-  return groupAdjacent(runs, ({isInvisible, doubt}) => (isInvisible ? "invisible text" : doubt)).flatMap((group) => {
-    const [{isInvisible, doubt}] = group;
+  const findDoubt = ({doubt, size}) => doubt ?? (size < 2 * MIN_FONT_SIZE ? "tiny text" : undefined);
+  return groupAdjacent(runs, (run) => (run.isInvisible ? "invisible text" : findDoubt(run))).flatMap((group) => {
+    const [{isInvisible}] = group;
+    const doubt = findDoubt(group[0]);
     if (!group.some(({text}) => text.trim())) return group;
     if (isInvisible) return {text: markUnreadable("invisible text")};
     return doubt ? [...group, {text: markUnreadable(doubt)}] : group;

@@ -1,7 +1,7 @@
 // Joins upright glyphs that follow each other in the content and on the page into chunks, which never span two cells.
 // A chunk is a box with `glyphs`, `baseline`, `size`, `order`, and the `spaceCount` before it.
 
-import {formatRuns, groupAdjacent, markUnreadable} from "./document_text.js";
+import {MIN_FONT_SIZE, formatRuns, groupAdjacent, markUnreadable} from "./document_text.js";
 import {BoxIndex, getCenter, getHeight, getWidth, uniteBoxes} from "./pdf_geometry.js";
 
 // These distances are in font sizes.
@@ -28,6 +28,11 @@ const measureGap = (a, b) => b.left - a.right - a.letterSpacing;
 
 export function separatesDigits(a, b) {
   return /\d$/.test(a.text) && /^[-−+]?\d/.test(b.text);
+}
+
+// A spreadsheet's accounting format puts the currency at the left edge of its cell, beside the previous amount.
+export function startsAmount(a, b) {
+  return /[\d)-]$/.test(a.text) && /^\p{Sc}$/u.test(b.text) && a.objectIndex !== b.objectIndex;
 }
 
 export function hasRuleBetween(a, b, ruleIndex) {
@@ -68,6 +73,7 @@ function findSeparator(chunk, spaces, glyph, ruleIndex) {
   // A subscript and a superscript may share their position.
   if (gap < (Math.abs(glyph.baseline - last.baseline) > 0.3 * size && glyph.size < size ? -2 : -MAX_KERNING)) return null;
   if (gap > 0.02 && hasRuleBetween(last, glyph, ruleIndex)) return null;
+  if (gap > MIN_SPACE_WIDTH && spaces.length > 1 && startsAmount(last, glyph)) return null;
   // A space can lie behind the text that follows it.
   if (gap < MIN_SPACE_WIDTH) return spaces.length > 0 && gap > 0.05 ? " " : "";
   if (offset > 0.3 && sizeRatio > MAX_SCRIPT_SIZE_RATIO) return null;
@@ -183,7 +189,8 @@ export function listRuns(chunk) {
 
 // Glyphs are painted from the left, whatever their script.
 export function formatChunk(chunk) {
-  const text = formatRuns(listRuns(chunk)).replace(/\u00ad/g, "-").replace(/[ﬀ-ﬆ]/g, (ligature) => ligature.normalize("NFKC"));
+  const mark = chunk.size < MIN_FONT_SIZE && chunk.glyphs.some(({text}) => /[\p{L}\p{N}]/u.test(text)) ? markUnreadable("tiny text") : "";
+  const text = (formatRuns(listRuns(chunk)) + mark).replace(/\u00ad/g, "-").replace(/[ﬀ-ﬆ]/g, (ligature) => ligature.normalize("NFKC"));
   return text.replace(RIGHT_TO_LEFT_RUN, (run) => [...run].reverse().join("")).replace(/\ufffd([\s\ufffd]*\ufffd)?/g, markUnreadable("characters"));
 }
 

@@ -6,7 +6,7 @@ import {BoxIndex, getCenter, getHeight, overlapsHorizontally, transformBox, tran
 import {extractGrids} from "./pdf_grids.js";
 import {GLYPH_HEIGHT} from "./pdf_interpreter.js";
 import {listLines, splitFlows} from "./pdf_lines.js";
-import {listRows} from "./pdf_rows.js";
+import {isValue, listRows} from "./pdf_rows.js";
 
 // The lines of a scan are not exactly horizontal.
 const ANGLE_STEP_DEGREES = 5;
@@ -104,15 +104,34 @@ const isTable = (block) => block.rows?.length > 1;
 const formatBlock = (block) => block.text ?? block.rows.map(formatRow).join("\n");
 const removeDigits = (block) => formatBlock(block).replace(/\d+/g, "");
 
-// A table that continues from the previous page, with only a running head before it, gets its header again.
+const isSubheading = ({texts}) => texts.slice(1).every((text) => !text || text === texts[0]);
+const removeNumbers = (text) => text.replace(/[\d.,\s]/g, "");
+
+// Whether each value of `row` has a unit that its column of `table` lacks, as the headings "25 kg" and "50 kg" do.
+function hasOtherUnits({texts}, table) {
+  const isNewUnit = (text, index) => /\p{L}/u.test(text) && table.rows.every((row) => removeNumbers(row.texts[index] ?? "") !== removeNumbers(text));
+  return texts.every((text, index) => index === 0 || !isValue({text}) || isNewUnit(text, index));
+}
+
+// Returns the rows that apply at the end of `table`: its header, any later header, and the latest subheading.
+function listCurrentHeadings({rows}) {
+  const bodyIndex = rows.findIndex(({texts}) => !isHeader(texts));
+  const header = rows.slice(0, Math.max(bodyIndex, 0)).filter((row) => !isSubheading(row));
+  if (header.length === 0 || header.length > MAX_HEADER_ROW_COUNT) return [];
+  const laterHeader = rows.slice(bodyIndex).findLast((row) => isHeader(row.texts) && !isSubheading(row) && row.texts.slice(1).every(Boolean));
+  const replacesHeader = header.length === 1 && laterHeader?.texts.some((text, index) => text === header[0].texts[index]);
+  const headings = [...(replacesHeader ? [] : header), laterHeader, rows.findLast(isSubheading)];
+  return rows.filter((row) => headings.includes(row));
+}
+
+// A table that continues from the previous page, with only a running head before it, gets its headings again.
 function repeatHeader(blocks, previousBlocks) {
   const previous = previousBlocks.slice(-3).findLast(({rows}) => rows?.length > 1);
   const runningTexts = new Set(previousBlocks.filter((block) => !isTable(block)).map(removeDigits));
   const table = blocks.find((block) => isTable(block) || !runningTexts.has(removeDigits(block)));
   if (!previous || table?.columns?.length !== previous.columns.length || isHeader(table.rows[0].texts)) return;
-  const headerRowCount = previous.rows.findIndex(({texts}) => !isHeader(texts));
   const hasSameColumns = table.columns.every((column, index) => overlapsHorizontally(column, previous.columns[index]));
-  if (hasSameColumns && headerRowCount > 0 && headerRowCount <= MAX_HEADER_ROW_COUNT) table.rows.unshift(...previous.rows.slice(0, headerRowCount));
+  if (hasSameColumns && !hasOtherUnits(table.rows[0], previous)) table.rows.unshift(...listCurrentHeadings(previous));
 }
 
 // Returns the text of `blocks`. An empty line separates two tables, so the first row of each is its header.

@@ -2,7 +2,7 @@
 // `fragments` from the left. A fragment is a chunk with a `text`, and a line has several only across a table's cells.
 
 import {markUnreadable} from "./document_text.js";
-import {MAX_DIGIT_GAP, MAX_KERNING, MAX_SPACE_WIDTH, MIN_SPACE_WIDTH, appendChunk, formatChunk, hasRuleBetween, separatesDigits, splitChunk} from "./pdf_chunks.js";
+import {MAX_DIGIT_GAP, MAX_KERNING, MAX_SPACE_WIDTH, MIN_SPACE_WIDTH, appendChunk, formatChunk, hasRuleBetween, separatesDigits, splitChunk, startsAmount} from "./pdf_chunks.js";
 import {getCenter} from "./pdf_geometry.js";
 
 // These distances are in font sizes.
@@ -119,6 +119,8 @@ function classifyGap(left, right, {ruleIndex, hasSpaceGlyphs, omitsSpaces}) {
   const [last, first] = [left.glyphs.at(-1), right.glyphs[0]];
   const gap = (right.left - left.right) / Math.max(left.size, right.size);
   if (right.startsCell || hasRuleBetween(last, first, ruleIndex)) return "cell";
+  if (right.spaceCount > 1 && startsAmount(last, first)) return "cell";
+  if (/^\p{Sc}$/u.test(joinGlyphs(left)) && last.objectIndex === first.objectIndex && right.spaceCount > 0) return "space";
   if (/[☐☑☒]$/.test(last.text) && /^\p{L}/u.test(first.text) && gap < MAX_JUSTIFIED_SPACE_WIDTH / 2) return "space";
   if (left.isLabel || right.isLabel) return gap > MAX_SPACE_WIDTH || separatesDigits(last, first) ? "cell" : "space";
   if (gap < -MAX_KERNING) return "overlap";

@@ -5,7 +5,7 @@ import {applyAnnotations, removeDecorations} from "./pdf_annotations.js";
 import {installPdfHooks, parserState} from "./pdf_hooks.js";
 import {interpretPage} from "./pdf_interpreter.js";
 import {formatBlocks, layOutPage} from "./pdf_layout.js";
-import {applyStrikes, listPictures, selectShownGlyphs} from "./pdf_visibility.js";
+import {applyStrikes, applyUnderlinedSigns, listPictures, selectShownGlyphs} from "./pdf_visibility.js";
 
 // Less text than this beside an image is a scanner's stamp or a page number.
 const MIN_IMAGE_PAGE_LETTER_COUNT = 40;
@@ -28,7 +28,7 @@ async function readPage(page, layers, context) {
   const viewport = page.getViewport({scale: 1});
   const content = removeDecorations(interpretPage(await page.getOperatorList(), viewport, layers), annotations);
   const shownGlyphs = selectShownGlyphs(content);
-  const rules = applyStrikes(shownGlyphs, content.rules);
+  const rules = applyUnderlinedSigns(shownGlyphs, applyStrikes(shownGlyphs, content.rules));
   const {glyphs, labels, comments} = applyAnnotations(shownGlyphs, content.glyphs, annotations, viewport.transform);
   if (!hasReadableText([...glyphs, ...labels], content.areas, viewport)) return null;
   const pictures = listPictures(content.areas, shownGlyphs, {left: 0, top: 0, right: viewport.width, bottom: viewport.height});

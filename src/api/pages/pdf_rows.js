@@ -77,8 +77,14 @@ function listBands(lines) {
 }
 
 // Returns one row, or a row for each line if the lines are a list of rows or their cells cannot be told apart.
-function splitBand(lines, mayBeRowList) {
+function splitBand(lines, mayBeRowList, ruleIndex) {
   const row = createRow(lines);
+  // A cell that spans several rows joins their lines into one band.
+  const hasRuleAbove = (below, above) => {
+    const box = {left: below.left, right: below.right, top: above.baseline + 0.3 * above.size, bottom: below.baseline - 0.7 * below.size};
+    return box.top < box.bottom && ruleIndex.findBoxes(box).some((rule) => getWidth(rule) > getHeight(rule));
+  };
+  row.isUnclear = row.cells.length > 2 && row.cells.some(({fragments}) => fragments.slice(1).some((fragment, index) => hasRuleAbove(fragment, fragments[index])));
   const hasMergedCells = lines.some(({fragments}) => row.cells.some((cell) => fragments.filter((fragment) => overlapsHorizontally(fragment, cell)).length > 1));
   if (row.cells.length > 1 && !hasMergedCells && !(mayBeRowList && isRowList(lines))) return [row];
   const overlapsNext = (index) => lines[index] && lines[index + 1] && measureDistance(lines[index], lines[index + 1]) < MIN_LINE_DISTANCE;
@@ -125,7 +131,7 @@ export function listRows(lines, ruleIndex) {
   const bands = listBands(lines);
   const hasCells = (band) => band?.some(({fragments}) => fragments.length > 1);
   // A few lines before another row are one row, because a table is painted in one manner throughout.
-  const candidates = bands.flatMap((band, index) => splitBand(band, band.length > MAX_CELL_LIST_LENGTH || !hasCells(bands[index + 1])));
+  const candidates = bands.flatMap((band, index) => splitBand(band, band.length > MAX_CELL_LIST_LENGTH || !hasCells(bands[index + 1]), ruleIndex));
   const rows = [];
   candidates.forEach((candidate, index) => {
     const rowDistance = measureRowDistance(candidates, index);

@@ -1,6 +1,6 @@
 // Decides which of the painted glyphs a viewer shows, which are struck out, and which graphics are pictures.
 
-import {markUnreadable} from "./document_text.js";
+import {UNDERLINED_SIGNS, markUnreadable} from "./document_text.js";
 import {BoxIndex, containsPoint, getCenter, getHeight, getWidth, listConnectedBoxes, uniteBoxes} from "./pdf_geometry.js";
 
 const WHITE = [255, 255, 255];
@@ -12,6 +12,7 @@ const MAX_STRIKE_OVERHANG = 1.5;
 const MAX_STRIKE_OFFSET = 0.36;
 // These sizes are in points.
 const MAX_SHAPE_DISTANCE = 3;
+const MAX_UNDERLINE_DISTANCE = 4;
 const MIN_BULLET_SIZE = 2;
 const MAX_BULLET_SIZE = 8;
 const MAX_LOGO_HEIGHT = 90;
@@ -95,6 +96,27 @@ export function applyStrikes(glyphs, rules) {
   });
 }
 
+// Replaces a sign that has an underline of its own, as people type ±, and returns the other rules.
+export function applyUnderlinedSigns(glyphs, rules) {
+  const signs = glyphs.filter(({text, angle}) => Object.hasOwn(UNDERLINED_SIGNS, text) && Math.abs(angle) < 0.05);
+  const index = new BoxIndex(signs);
+  return rules.filter((rule) => {
+    const isAbove = ({x, y, width, size}) => Math.abs(rule.left - x) + Math.abs(rule.right - x - width) < 0.3 * size && Math.abs(rule.top - y) < 0.25 * size;
+    const sign = signs.length > 0 && index.findBoxes(rule, MAX_UNDERLINE_DISTANCE).find(isAbove);
+    if (sign) sign.text = UNDERLINED_SIGNS[sign.text] ?? sign.text;
+    return !sign;
+  });
+}
+
+// Returns the rectangles that are no background or border of any text, such as a chart's bars and filled boxes.
+function listBars(areas, glyphIndex, textBox) {
+  const rectangles = areas.filter(({kind, color, annotationId}) => kind === "rectangle" && !annotationId && color && !hasSameColor(color, WHITE));
+  const hasText = (area) => glyphIndex.findBoxes(area).some((glyph) => containsPoint(area, getCenter(glyph)));
+  const isBesideText = (box) => glyphIndex.findBoxes({...box, left: textBox.left, right: textBox.right}).length > 0;
+  const groups = [...new Set(rectangles.map(({color}) => String(color)))].flatMap((key) => listConnectedBoxes(rectangles.filter(({color}) => String(color) === key), MAX_SHAPE_DISTANCE));
+  return groups.filter((members) => !members.some(hasText) && isBesideText(uniteBoxes(members))).flat();
+}
+
 function isBackground(area, glyphIndex, pageBox) {
   const glyphs = glyphIndex.findBoxes(area).filter((glyph) => containsPoint(area, getCenter(glyph)));
   if (glyphs.some(({isInvisible}) => isInvisible)) return true;
@@ -118,7 +140,7 @@ export function listPictures(areas, glyphs, pageBox) {
   const glyphIndex = new BoxIndex(inkedGlyphs);
   const textBox = uniteBoxes(inkedGlyphs);
   const parts = areas.filter((area) => area.kind !== "rectangle" && !hasSameColor(area.color, WHITE) && !isBackground(area, glyphIndex, pageBox));
-  return listConnectedBoxes(parts, MAX_SHAPE_DISTANCE).flatMap((members) => {
+  return listConnectedBoxes([...parts, ...listBars(areas, glyphIndex, textBox)], MAX_SHAPE_DISTANCE).flatMap((members) => {
     const box = {...uniteBoxes(members), order: members[0].order};
     const [minSize, maxSize] = [Math.min, Math.max].map((select) => select(getWidth(box), getHeight(box)));
     if (maxSize < MIN_BULLET_SIZE) return [];
