@@ -96,6 +96,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [crashing-requests](crashing-requests.md): isolating a request that crashes its owners
 - [crash-reports](crash-reports.md): a dying process records its requests, which replaces that inference
 - [demotion](demotion.md): one rule for a coordinator that is slow or partly connected
+- [one-demotion](one-demotion.md): at most one demotion takes effect
 - [owner-moves](owner-moves.md): moving answers between owners
 - [fleet](fleet.md): delegation to peer stations
 - [surge](surge.md): a whole cooperative for one station's surge, and the run on 40 machines

@@ -295,7 +295,6 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [approval-shares-generation-with-replace](approval-shares-generation-with-replace.md): An approval did not revoke a certificate that `codedlm replace` had just issued for that slot
 - [concurrent-key-changes-lose-key](concurrent-key-changes-lose-key.md): Two key changes in one directory lost the new key, and one of them reported success
 - [directory-ahead-keeps-replaced-key](directory-ahead-keeps-replaced-key.md): `station update` refused a key that was later than the store's
-- [rollback-restores-moved-stores](rollback-restores-moved-stores.md): A rollback started all voters with the store from before a move
 - [drained-station-blocks-update](drained-station-blocks-update.md): A rolling `station update` failed on a drained station if a client waited
 - [edit-removes-liar-tolerance](edit-removes-liar-tolerance.md): An edit of `station.toml` set f = 0 without a message
 - [enroll-blocks-address-change](enroll-blocks-address-change.md): After `enroll`, an update of one coordinator's host was refused
@@ -311,6 +310,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [interrupted-rollback-loses-edit](interrupted-rollback-loses-edit.md): A kill during a rollback lost the operator's edit of `station.toml`
 - [key-change-ignores-api-key-file](key-change-ignores-api-key-file.md): With `api_key_file`, `station update --new-api-key` exited 0 and replaced nothing
 - [leftover-update-restores-old-key](leftover-update-restores-old-key.md): The rollback of an unrelated update restored a key that an interrupted update had replaced long before
+- [library-backup-replaces-newer-revision](library-backup-replaces-newer-revision.md): A change in a directory from a backup replaced a newer library
 - [lost-data-restores-old-certificate](lost-data-restores-old-certificate.md): A coordinator that lost its data directory served its HTTPS certificate from before the last renewal
 - [lost-first-board-blocks-updates](lost-first-board-blocks-updates.md): After the loss of the store, every update of a station with a manually installed device failed
 - [manual-replacement-leaks-new-key](manual-replacement-leaks-new-key.md): `station update` gave the new key to a board that a manually installed coordinator had replaced
@@ -332,10 +332,11 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [removed-coordinator-keeps-old-key](removed-coordinator-keeps-old-key.md): A coordinator that `station update` had removed kept serving the store to a replaced key
 - [removed-coordinator-stops-store](removed-coordinator-stops-store.md): Deleting the third coordinator from `station.toml` left the store dependent on a board that the station no longer listed
 - [rename-skips-stopped-coordinator](rename-skips-stopped-coordinator.md): A rename succeeded although a stopped coordinator kept the removed name
-- [repeated-address-change-polls-new-hosts](repeated-address-change-polls-new-hosts.md): A repeated change of addresses waited at the new addresses, and was rolled back
 - [renamed-station-refuses-repeated-update](renamed-station-refuses-repeated-update.md): An interrupted update of a renamed station could not be repeated
+- [repeated-address-change-polls-new-hosts](repeated-address-change-polls-new-hosts.md): A repeated change of addresses waited at the new addresses, and was rolled back
 - [repeated-update-loses-all-at-once](repeated-update-loses-all-at-once.md): A repeated update lost `--all-at-once` after an incomplete rollback
 - [repeated-update-skips-rollback](repeated-update-skips-rollback.md): A repeated `station update --all-at-once` exited 0 while every device kept exiting
+- [replace-from-backup-never-joins](replace-from-backup-never-joins.md): Coordinators that were replaced from a backup never joined
 - [replace-installs-unapplied-code](replace-installs-unapplied-code.md): `replace --coordinator` gave the new coordinator an n, k or f that no update had applied
 - [replace-issues-refused-coordinator](replace-issues-refused-coordinator.md): `codedlm replace --coordinator` issued a generation that the voters refuse
 - [replaced-board-gets-update](replaced-board-gets-update.md): `station update` gave the new administrator's key to a replaced coordinator's board, and left the station drained
@@ -346,6 +347,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [returned-coordinator-keeps-old-key](returned-coordinator-keeps-old-key.md): A coordinator that was off during a key change kept the former key, and no repeat of the command ended that
 - [reverted-move-restores-stale-stores](reverted-move-restores-stale-stores.md): `station update --all-at-once` after an interrupted move of `data_directory` started three outdated stores
 - [rollback-reaches-no-board](rollback-reaches-no-board.md): `station update` reported a rollback that had reached no board, and deleted the only copy of the new key
+- [rollback-restores-moved-stores](rollback-restores-moved-stores.md): A rollback started all voters with the store from before a move
 - [setup-omits-shared-device](setup-omits-shared-device.md): `station setup` succeeded without the device of a shared board that had lost power between its two installations
 - [setup-waits-for-reimaged-board](setup-waits-for-reimaged-board.md): A repeated `station setup` never finished after a planned board had got a new image
 - [shared-board-gets-two-installations](shared-board-gets-two-installations.md): `codedlm upgrade` ran two installations at once on a board with a coordinator and a device
@@ -362,7 +364,6 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [update-record-passes-key-check](update-record-passes-key-check.md): A backup that was copied over the directory passed the key check, and a spare got the replaced key
 - [update-record-restores-replaced-key](update-record-restores-replaced-key.md): `station update` made a replaced key valid again after a backup was copied over the directory
 - [update-without-boards-claims-success](update-without-boards-claims-success.md): An update that discovered no board said that all other boards were updated
-- [library-backup-replaces-newer-revision](library-backup-replaces-newer-revision.md): A change in a directory from a backup replaced a newer library
 
 ## Prompts and imports differed from their sources
 
@@ -657,6 +658,20 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [pdf-next-page-gets-wrong-header](pdf-next-page-gets-wrong-header.md): A table's next page got headings that no longer applied
 - [pdf-struck-out-text](pdf-struck-out-text.md): Struck-out text and pictures of a PDF had no mark
 - [windows-1252-leaders-refused](windows-1252-leaders-refused.md): The chat page refused a Windows-1252 file with a row of ellipses
+
+## The plan differed from the boards
+
+- [drain-allows-restart-without-witnesses](drain-allows-restart-without-witnesses.md): `drain` allowed a restart after which no request was acknowledged
+- [limits-ignore-reported-memory](limits-ignore-reported-memory.md): Two limits use the configured memory instead of the boards'
+- [lost-cache-file-discards-later-blocks](lost-cache-file-discards-later-blocks.md): One lost metadata file discards the later blocks
+- [quarantined-coordinator-counts-as-answering](quarantined-coordinator-counts-as-answering.md): A coordinator in quarantine counted as one that can answer
+- [queued-fetch-replies-discard-cache](queued-fetch-replies-discard-cache.md): Congested devices make an owner recompute its cache
+- [read-only-coordinator-gets-no-spare](read-only-coordinator-gets-no-spare.md): No spare replaced a coordinator with a read-only card
+- [refusals-precede-recovery](refusals-precede-recovery.md): Requests are refused while the station is about to recover by itself
+- [restart-refunds-write-budget](restart-refunds-write-budget.md): A restart refunded the writes of evicted cache files
+- [scores-reply-exceeds-frame-limit](scores-reply-exceeds-frame-limit.md): An honest reply of scores exceeded the frame limit
+- [shard-writes-block-witness](shard-writes-block-witness.md): Witness records waited behind all shard writes
+- [small-boards-prevent-reencoding](small-boards-prevent-reencoding.md): Boards too small for their shards prevented a re-encoding
 
 ## Tests that were wrong
 
