@@ -1,5 +1,6 @@
 #include <charconv>
 #include <ctime>
+#include <map>
 #include <memory>
 
 #include "admin/board_history.h"
@@ -18,6 +19,8 @@ namespace codedlm::cli {
 namespace {
 
 constexpr Duration kRecoveryTimeout = std::chrono::minutes(5);
+// A coordinator that has just started, or is overloaded, can report a running one as unavailable.
+constexpr Duration kMinVoterAbsence = std::chrono::seconds(5);
 
 struct ApprovalArguments {
   std::string board_name;
@@ -215,6 +218,7 @@ Status WithdrawSpare(client::StationClient& client, const std::string& board_nam
 // Waits until the new coordinator `node` has the store, or cannot get it yet, and prints which.
 Status WaitForRecovery(client::StationClient& client, station::StationInstaller& installer,
                        admin::StatusNode node) {
+  std::map<size_t, TimePoint> absence_start_times;  // By coordinator id.
   return admin::WaitForCompletion(kRecoveryTimeout, [&]() -> Result<std::string> {
     installer.ServeBoards(std::chrono::seconds(1));
     CODEDLM_RETURN_IF_ERROR(installer.CheckInstalledBoards());
@@ -235,11 +239,17 @@ Status WaitForRecovery(client::StationClient& client, station::StationInstaller&
           reason.find("accept-loss") != std::string::npos) {
         return Status(StatusCode::kConflict, reason);
       }
-      if (other.at("state") == "unavailable" && other.at("id") < 3) {
+      const size_t id = other.at("id");
+      if (other.at("state") != "unavailable" || id >= 3) {
+        absence_start_times.erase(id);
+        continue;
+      }
+      const TimePoint time = std::chrono::steady_clock::now();
+      if (time - absence_start_times.try_emplace(id, time).first->second >= kMinVoterAbsence) {
         fmt::print(
             "The store also needs coordinator {0}. Start it, or approve a spare with --coordinator "
             "{0}.\n",
-            other.at("id").dump());
+            id);
         return std::string();
       }
     }
