@@ -213,7 +213,9 @@ Status CreateBatch(ApiContext& context, const RouteCall& call) {
   batch.set_input_file_id(body["input_file_id"].get<std::string>());
   batch.set_endpoint(body["endpoint"].get<std::string>());
   batch.set_metadata(FormatJson(GetMember(body, "metadata")));
-  CODEDLM_RETURN_IF_ERROR(CheckInputFile(context, batch));
+  // The input of a repeated creation may be deleted by now.
+  if (!FindVisibleRecord<BatchValue>(context, call.user, batch.header().id()).IsOk())
+    CODEDLM_RETURN_IF_ERROR(CheckInputFile(context, batch));
   CODEDLM_RETURN_IF_ERROR(AdoptEarlierAttempt(context, call, batch));
   CommitRecordChange(
       context, call, batch::MakeBatchCreation(batch),

@@ -24,6 +24,7 @@ std::string EncodeTicket(const ContinuationSigner& signer,
   ticket.set_parameters(sampling::EncodeInferenceParameters(request.spec.parameters));
   ticket.set_api_options(request.spec.api_options);
   ticket.set_cache_partition(request.spec.cache_partition);
+  ticket.set_is_background(request.spec.is_background);
   ticket.set_requires_audit(request.audit.is_required);
   return ticket.SerializeAsString();
 }
@@ -119,6 +120,7 @@ Result<Continuation> ParseContinuation(std::string_view body) {
        .prompt = {ticket.prompt().begin(), ticket.prompt().end()},
        .parameters = *std::move(parameters),
        .api_options = ticket.api_options(),
+       .is_background = ticket.is_background(),
        .prompt_model_digest = ReadDigest(ticket.model_digest()),
        .continued_answer = std::make_shared<coordinator::ContinuedAnswer>(std::move(answer)),
        .requires_audit = ticket.requires_audit()}};

@@ -60,6 +60,12 @@ TEST_F(ContinuationTest, MergedUpdatesRestoreTheRequestWithoutItsUserAndItsLastT
   EXPECT_THAT(spec.continued_answer->station_names, ::testing::ElementsAre("south"));
 }
 
+TEST_F(ContinuationTest, FlexRequestStaysInTheBackground) {
+  request_.spec.is_background = true;
+  const Json body = writer_.TakeUpdate(request_).value_or(Json());
+  EXPECT_TRUE(ParseContinuation(FormatJson(body))->spec.is_background);
+}
+
 TEST_F(ContinuationTest, UnsentUpdateCoversTheLaterTokensToo) {
   std::optional<Json> update;
   writer_.AddUpdate(request_, update);

@@ -56,6 +56,18 @@ bool HasFinishReason(const Json& chunk) {
   });
 }
 
+// A station that has its own copy of a request resumes it without seeing the client's tokens.
+Status CompareTokens(const Json& received_tokens, const Json& resumed_tokens) {
+  for (size_t index = 0; index < std::min(received_tokens.size(), resumed_tokens.size()); ++index) {
+    if (received_tokens[index] == resumed_tokens[index]) continue;
+    return MakeError(StatusCode::kCorruption,
+                     "two stations have computed different tokens at index {}, so the answer may "
+                     "be wrong from there on",
+                     index);
+  }
+  return {};
+}
+
 bool IsLastEvent(const StreamEvent& event, const Json& chunk) {
   return event.data == kDoneEventData || chunk.contains("error") || event.type == "message_stop" ||
          event.type == "response.completed" || event.type == "response.incomplete";
@@ -163,11 +175,17 @@ Status FailoverCall::StartStream(std::unique_ptr<net::HttpCall> call) {
   return {};
 }
 
-bool FailoverCall::UpdateContinuation(std::string_view comment) {
-  if (!comment.starts_with(kContinuationPrefix)) return false;
-  Result<Json> update = ParseJsonObject(comment.substr(kContinuationPrefix.size()));
-  if (!update.IsOk() || !GetMember(*update, "token_ids").is_array()) return true;
+Status FailoverCall::HandleComment(const StreamEvent& comment,
+                                   const std::function<void(const StreamEvent&)>& on_event) {
+  if (!comment.data.starts_with(kContinuationPrefix)) {
+    on_event(comment);
+    return {};
+  }
+  Result<Json> update = ParseJsonObject(comment.data.substr(kContinuationPrefix.size()));
+  if (!update.IsOk() || !GetMember(*update, "token_ids").is_array()) return {};
   if (update->contains("ticket")) {
+    CODEDLM_RETURN_IF_ERROR(
+        CompareTokens(GetMember(continuation_, "token_ids"), (*update)["token_ids"]));
     continuation_ = *std::move(update);
   } else if (!continuation_.is_null()) {
     Json tokens = std::move(continuation_["token_ids"]);
@@ -175,7 +193,7 @@ bool FailoverCall::UpdateContinuation(std::string_view comment) {
     continuation_.update(*update);
     continuation_["token_ids"] = std::move(tokens);
   }
-  return true;
+  return {};
 }
 
 bool FailoverCall::IsWorthRetrying(const net::HttpResponse& response) const {
@@ -241,7 +259,7 @@ Status FailoverCall::ReadEvents(const std::function<void(const StreamEvent&)>& o
     CODEDLM_ASSIGN_OR_RETURN(auto events, parser.ParseBytes(bytes));
     for (StreamEvent& event : events) {
       if (event.is_comment) {
-        if (!UpdateContinuation(event.data)) on_event(event);
+        CODEDLM_RETURN_IF_ERROR(HandleComment(event, on_event));
         continue;
       }
       CODEDLM_ASSIGN_OR_RETURN(const Json chunk,

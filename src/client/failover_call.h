@@ -58,8 +58,10 @@ class FailoverCall {
   Result<net::HttpResponse> FetchResponseOnce();
   Result<net::HttpResponse> SendRequest(const net::HttpRequest& request);
   Status StartStream(std::unique_ptr<net::HttpCall> call);
-  // Returns false unless `comment` is an update of the continuation.
-  bool UpdateContinuation(std::string_view comment);
+  // Applies an update of the continuation, and passes any other comment to `on_event`. Fails if the
+  // update contradicts the tokens of an earlier connection.
+  Status HandleComment(const StreamEvent& comment,
+                       const std::function<void(const StreamEvent&)>& on_event);
   Result<std::string> ReadStreamBytes();
   // Succeeds once the stream has ended with an outcome.
   Status ReadEvents(const std::function<void(const StreamEvent&)>& on_event);

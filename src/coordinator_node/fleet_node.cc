@@ -35,7 +35,8 @@ Result<std::unique_ptr<FleetNode>> FleetNode::Create(const station::CoordinatorC
                                                      CheckGate gate) {
   CODEDLM_ASSIGN_OR_RETURN(station::FleetMembership membership,
                            station::LoadFleetMembership(config));
-  if (!membership.registry && membership.fleet.peers.empty()) return std::unique_ptr<FleetNode>();
+  if (!membership.registry && membership.fleet.authorities.empty())
+    return std::unique_ptr<FleetNode>();
   station::FleetConfig fleet = membership.fleet;
   if (membership.registry) fleet.peers = membership.ListPeers(*membership.registry);
   // Coordinators of one station start at different peers too, so that a small burst spreads out.
@@ -82,11 +83,15 @@ void FleetNode::ConnectStation(coordinator::RequestLog& log, coordinator::Health
   });
   health.ConnectPeers(channels_.GetChannel(kPeerHealthChannel), links_.GetStationName(),
                       links_.GetPeerNames(), std::bind_front(&FleetNode::FindAuthority, this));
-  if (!membership_.registry) return;
+  if (!membership_.registry) {
+    authorities_ = membership_.fleet.authorities;
+    return;
+  }
   registry_ = std::make_unique<coordinator::RegistryReplica>(
       *std::move(membership_.registry), links_.GetStationName(), loop_,
       channels_.GetChannel(kRegistryChannel), links_.GetPeerNames(), log,
       [this](const cooperative::Registry& registry) {
+        authorities_ = membership_.ListAuthorities(registry);
         links_.SetPeers(membership_.ListPeers(registry));
         generator_.SetPeerNames(links_.GetPeerNames());
       });
@@ -111,9 +116,8 @@ Status FleetNode::ConnectLibrary(const station::CoordinatorConfig& config,
 }
 
 std::string FleetNode::FindAuthority(const std::string& name) {
-  const station::PeerStation* peer = links_.FindPeer(name);
   const bool is_removed = registry_ && registry_->IsStationRemoved(name);
-  return peer == nullptr || is_removed ? std::string() : peer->coordinator_ca;
+  return !authorities_.contains(name) || is_removed ? std::string() : authorities_.at(name);
 }
 
 Status FleetNode::ExtendApiOptions(api::ApiOptions& options) {

@@ -43,6 +43,7 @@ class FleetNode {
 
   EventLoop& loop_;
   station::FleetMembership membership_;
+  std::map<std::string, std::string> authorities_;  // As in FleetConfig, for the current registry.
   station::PeerStationLinks links_;
   net::TransportMultiplexer channels_;
   GatedTransport job_channel_;

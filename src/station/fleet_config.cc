@@ -87,11 +87,25 @@ Result<FleetConfig> LoadFleetConfig(const CoordinatorConfig& config) {
   }
   FleetConfig fleet{own->first, own->second.coordinators[config.id].port};
   for (const auto& [name, entry] : entries) {
-    if (name == fleet.station_name || config.id >= entry.coordinators.size()) continue;
-    fleet.peers.push_back(
-        {name, FormatCertificate(*entry.authority), entry.coordinators[config.id]});
+    if (name == fleet.station_name) continue;
+    fleet.authorities[name] = FormatCertificate(*entry.authority);
+    if (config.id < entry.coordinators.size())
+      fleet.peers.push_back({name, fleet.authorities[name], entry.coordinators[config.id]});
   }
   return fleet;
+}
+
+std::map<std::string, std::string> FleetMembership::ListAuthorities(
+    const cooperative::Registry& current) const {
+  std::map<std::string, std::string> authorities = fleet.authorities;
+  for (const cooperative::RegistryRecord& record :
+       current.ListRecords(cooperative::kStationRecordPrefix)) {
+    const std::string name = record.GetSubject();
+    authorities.erase(name);
+    if (name != fleet.station_name && !current.IsStationRemoved(record))
+      authorities[name] = record.coordinator_ca;
+  }
+  return authorities;
 }
 
 std::vector<PeerStation> FleetMembership::ListPeers(const cooperative::Registry& current) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,6 +31,8 @@ struct FleetConfig {
   std::string station_name;
   uint16_t listen_port = 0;
   std::vector<PeerStation> peers;  // By name; without stations that lack this coordinator's id.
+  // The coordinator CA of each other station as PEM, by name; also of those that `peers` lacks.
+  std::map<std::string, std::string> authorities;
 };
 
 // Reads `config.fleet_file`, in which the own station is the one with this coordinator's CA.
@@ -44,6 +47,8 @@ struct FleetMembership {
 
   // Returns the peers by name. A record of `current` overrides the fleet file's entry.
   std::vector<PeerStation> ListPeers(const cooperative::Registry& current) const;
+  // Likewise returns FleetConfig::authorities.
+  std::map<std::string, std::string> ListAuthorities(const cooperative::Registry& current) const;
 };
 
 Result<FleetMembership> LoadFleetMembership(const CoordinatorConfig& config);

@@ -119,6 +119,20 @@ def test_cancelled_batch_cancels_the_lines_that_await_their_audits(shared_statio
     assert list_line_states().count("cancelled") > 100
 
 
+def test_repeated_creation_returns_its_batch_after_the_input_is_deleted(shared_station):
+    client = connect_user(shared_station, "repeater")
+    headers = {"Idempotency-Key": "nightly"}
+    batch = create_batch(client, encode_lines([make_note(0)]), extra_headers=headers)
+    client.files.delete(wait_for_end(client, batch).input_file_id)
+    repeated = client.batches.create(
+        input_file_id=batch.input_file_id,
+        endpoint=CHAT,
+        completion_window="24h",
+        extra_headers=headers,
+    )
+    assert repeated.id == batch.id
+
+
 def test_invalid_body_fails_only_its_line(shared_station):
     client = connect_user(shared_station, "ada", replica_index=1)
     bodies = [{"input": "Frost?", "max_output_tokens": count} for count in (2, 0)]

@@ -19,13 +19,14 @@ from cooperative_support import (
     start_cooperative,
     wait_for_peers,
 )
-from load_tool.api_client import read_server_events
+from load_tool.api_client import ApiClient, read_server_events
 from load_tool.processes import wait_until
-from load_tool.station import get_binary_path, run_command
+from load_tool.station import get_binary_path, run_command, start_station
 
 pytestmark = pytest.mark.xdist_group("dark-station")
 
 MESSAGES = [{"role": "user", "content": "Will it freeze?"}]
+ONE_DEVICE = ("--devices", 1, "-k", 1, "-f", 0)
 BODY = {"messages": MESSAGES, "max_tokens": 120, "ignore_eos": True}
 # An answer takes at least 6 s at the home station.
 SLOW_DEVICE = {"stall_probability": 1, "stall_min_ms": 3, "stall_max_ms": 3}
@@ -227,6 +228,24 @@ def test_changed_continuation_is_refused_and_stores_nothing(cooperative, running
     other_key = run_cooperative_command(running_cooperative[2], "key", "create", "Li")
     response = call_api(connect_member(south, other_key), "POST", "/v1/continuations", continuation)
     assert response.status == 409
+
+
+def test_every_coordinator_continues_an_answer_of_a_smaller_station(tiny_model, tmp_path):
+    directory = tmp_path / "cooperative"
+    with (
+        start_cooperative(tiny_model, directory, {"east": ()}) as ([east], key),
+        start_station(tiny_model, directory / "stations/west", ONE_DEVICE) as west,
+    ):
+        run_cooperative_command(directory, "cooperative", "sync")
+        wait_for_peers([east, west])
+        _, continuation = read_continuation(connect_member(east, key), BODY, 3)
+        for replica in west.replicas:
+            member = ApiClient(replica.url, key)
+            wait_until(
+                lambda member=member: call_api(member, "GET", "/v1/peers").status == 200,
+                "the coordinator knows the key and its peers",
+            )
+            assert continue_answer(member, continuation, 0)[-1]["finish_reason"] == "length"
 
 
 def test_kept_prompts_and_removed_stations_have_no_continuation(tiny_model, tmp_path):

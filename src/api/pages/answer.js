@@ -39,14 +39,21 @@ function describeProgress({phase, queue_position, done_tokens, total_tokens}) {
   if (phase === "recomputing") return translate`Recovering the answer: ${done_tokens} of ${total_tokens} tokens`;
 }
 
-function updateContinuation(request, update) {
+function updateContinuation(turn, update) {
+  const request = turn.requests.at(-1);
+  // A station that has its own copy of the request resumes it without seeing the page's tokens.
+  const receivedIds = (update.ticket && request.continuation?.token_ids) || [];
+  if (receivedIds.some((id, index) => id !== (update.token_ids[index] ?? id))) {
+    const notice = translate`Two stations have computed different answers, so this one may be wrong`;
+    Object.assign(turn, {outcome: "incomplete", notice});
+  }
   const earlierIds = update.ticket ? [] : request.continuation.token_ids;
   request.continuation = {...request.continuation, ...update, token_ids: [...earlierIds, ...update.token_ids]};
 }
 
 function applyComment(turn, comment) {
   if (comment.startsWith("continuation ")) {
-    updateContinuation(turn.requests.at(-1), JSON.parse(comment.slice("continuation ".length)));
+    updateContinuation(turn, JSON.parse(comment.slice("continuation ".length)));
   }
   if (comment.startsWith("paused: ")) turn.notice = translate`Paused: ${comment.slice("paused: ".length)}`;
   if (comment === "queued") turn.notice = translate`Waiting in the queue`;
@@ -82,7 +89,7 @@ async function readEvents(response, turn, onInput) {
     partialLine = lines.pop();
     for (const line of lines) {
       const separator = line.indexOf(": ");
-      if (separator === 0) applyComment(turn, line.slice(2));
+      if (separator === 0 && !turn.outcome) applyComment(turn, line.slice(2));
       if (separator > 0) fields[line.slice(0, separator)] = line.slice(separator + 2);
       if (line === "" && fields.data && !turn.outcome) applyEvent(turn, fields);
       if (line === "") fields = {};

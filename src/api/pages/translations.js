@@ -113,6 +113,11 @@ export const TRANSLATIONS = {
   ],
   "Paused: {}": ["En pausa: {}", "Em pausa: {}", "En pause : {}"],
   "Waiting in the queue": ["Esperando en la cola", "Aguardando na fila", "Dans la file d'attente"],
+  "Two stations have computed different answers, so this one may be wrong": [
+    "Dos estaciones calcularon respuestas distintas, así que esta puede ser incorrecta",
+    "Duas estações calcularam respostas diferentes, então esta pode estar errada",
+    "Deux stations ont calculé des réponses différentes, celle-ci peut donc être fausse",
+  ],
   "Reconnecting ({})": ["Reconectando ({})", "Reconectando ({})", "Reconnexion ({})"],
   "Sign out, and delete all chats from this browser?": [
     "¿Salir y eliminar todos los chats de este navegador?",

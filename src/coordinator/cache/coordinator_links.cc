@@ -112,6 +112,7 @@ std::optional<proto::RelayedLoad> CoordinatorLinks::FindLiveLoad(uint32_t peer) 
     load.set_reserved_block_count(peers_[peer].load.reserved_block_count());
     load.set_session_count(peers_[peer].load.session_count());
     load.set_tick(peers_[peer].load.tick());
+    *load.mutable_foreground_scopes() = peers_[peer].load.foreground_scopes();
     return load;
   }
   for (uint32_t relay = 0; relay < peers_.size(); ++relay) {

@@ -57,6 +57,8 @@ class CoordinatorLinks final : private TransportHandler {
   // Returns the blocks that were reserved by peers that failed in the last 5 s. Their sessions may
   // still be taken over, without admission.
   uint32_t CountOrphanedBlocks() const;
+  // Returns nullopt unless the peer is live.
+  std::optional<proto::RelayedLoad> FindLiveLoad(uint32_t peer) const;
 
  private:
   struct Peer {
@@ -72,8 +74,6 @@ class CoordinatorLinks final : private TransportHandler {
   TimePoint GetTickTime() const;
   // Returns whether the peer is connected and has sent something within the last second.
   bool IsHeard(uint32_t peer) const;
-  // Returns nullopt unless the peer is live.
-  std::optional<proto::RelayedLoad> FindLiveLoad(uint32_t peer) const;
 
   bool IsPeerAllowed(const PeerIdentity& peer) override;
   void OnConnected(const PeerIdentity& peer) override;

@@ -54,6 +54,43 @@ TEST_F(EnginePriorityTest, ForegroundJobPausesTheBackgroundJobsOfAllOwners) {
   EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
 }
 
+TEST_F(EnginePriorityTest, ForegroundJobPausesABackgroundJobAcrossABrokenLink) {
+  StartStation();
+  network_.PartitionNodes(0, 1);
+  scheduler_.RunFor(std::chrono::seconds(3));
+  StartBackgroundJob(1, "background", MakePrompt(1, 20), 60);
+  WaitForTokens("background", 3);
+  StartJob(0, "question", MakePrompt(9, 20), 300);
+  WaitForTokens("question", 299);
+  EXPECT_TRUE(engines_[1]->status.is_background_paused);
+  EXPECT_LT(answers_["background"].size(), 60);
+  ExpectReferenceAnswers();
+}
+
+TEST_F(EnginePriorityTest, UnstoredBlocksOfAPausedJobMakeRoomForQuestions) {
+  const MemoryPlan plan =
+      *MakeMemoryPlan(model_.GetConfig(), code_, {kEngineCount, kMemoryBytes, kMemoryBytes, {}});
+  constexpr uint32_t kBlockCount = 40;
+  cache_bytes_[0] = 2 * plan.session_bytes +
+                    kBlockCount * (plan.first_block.value_bytes + plan.first_block.metadata_bytes);
+  StartStation();
+  StartBackgroundJob(0, "background", MakePrompt(1, kBlockCount * model::kBlockPositions), 200);
+  WaitForTokens("background", 3);
+  StartJob(1, "long", MakePrompt(2, 20), 3000);
+  scheduler_.RunFor(std::chrono::milliseconds(300));
+  for (uint32_t slot = 0; slot < kDeviceCount; ++slot) {
+    StartDevice(slot);
+    scheduler_.RunFor(std::chrono::milliseconds(300));
+    WaitUntilReady(kDeviceCount);
+  }
+  ASSERT_TRUE(engines_[0]->status.is_background_paused);
+  const uint32_t question_count = cache_bytes_[0] * 3 / 4 / plan.session_bytes;
+  for (uint32_t index = 0; index < question_count; ++index)
+    StartJob(0, std::to_string(index), MakePrompt(10 + index, 60), 20);
+  for (uint32_t index = 0; index < question_count; ++index)
+    WaitForTokens(std::to_string(index), 20);
+}
+
 TEST_F(EnginePriorityTest, ForegroundJobWaitsForNoPrefixOfAPausedJob) {
   StartStation();
   for (const uint32_t owner : {0, 1}) {

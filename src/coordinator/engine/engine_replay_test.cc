@@ -171,6 +171,21 @@ TEST_F(EngineReplayTest, LogitsOfAPassFitTheCacheMemory) {
   EXPECT_EQ(max_pass_sample_count_, 20);
 }
 
+TEST_F(EngineReplaySharingTest, LaterReplaysDoNotOvertakeALongOneForever) {
+  const MemoryPlan plan =
+      *MakeMemoryPlan(model_.GetConfig(), code_, {kEngineCount, kMemoryBytes, kMemoryBytes, {}});
+  constexpr size_t kLongTokenCount = 1000;
+  cache_bytes_[1] = plan.GetReplayBytes(kLongTokenCount) * 3 / 2;
+  StartStation();
+  StartReplay("0", "user 0", 3);
+  StartReplay("long", "analyst", kLongTokenCount);
+  for (int index = 1; index < 4; ++index) {
+    StartReplay(std::to_string(index), fmt::format("user {}", index), 3);
+    engines_[1]->engine.UpdateReplays({.stopped_ids = {std::to_string(index - 1)}});
+  }
+  WaitUntil([&] { return std::ranges::count(sampled_ids_, "long") == 1; });
+}
+
 TEST_F(EngineReplayTest, DistrustedPeersSupplyNeitherBlocksNorSlices) {
   StartStation();
   const std::vector<TokenId> prompt = MakePrompt(1, 500);

@@ -134,16 +134,31 @@ void ReplayRunner::AssignMemory(bool is_required) {
       used_bytes -= bytes;
     }
   }
+  AdmitReplays(is_required);
+}
+
+void ReplayRunner::AdmitReplays(bool is_required) {
+  uint64_t used_bytes = SumSessionBytes(is_required);
+  uint64_t older_bytes = 0;  // Of the sessions before `replay`.
   bool has_waiting_replay = false;
   for (Replay& replay : replays_) {
-    if (replay.job.is_required != is_required || !replay.is_tokenized || replay.session) continue;
-    const uint64_t total_bytes = used_bytes + plan_.GetReplayBytes(replay.CountTokens());
-    if (used_bytes == 0 || (!has_waiting_replay && total_bytes <= plan_.cache_bytes / 3) ||
-        (total_bytes <= plan_.cache_bytes / 2 && MayUseReserve(replay))) {
+    if (replay.job.is_required != is_required || !replay.is_tokenized) continue;
+    const uint64_t bytes = plan_.GetReplayBytes(replay.CountTokens());
+    const auto fits_beside = [&](uint64_t other_bytes) {
+      return other_bytes == 0 ||
+             (!has_waiting_replay && other_bytes + bytes <= plan_.cache_bytes / 3) ||
+             (other_bytes + bytes <= plan_.cache_bytes / 2 && MayUseReserve(replay));
+    };
+    if (!replay.session && fits_beside(used_bytes)) {
       CreateSession(replay);
-      used_bytes = total_bytes;
-    } else {
-      has_waiting_replay = is_required;
+      used_bytes += bytes;
+    }
+    if (replay.session) {
+      older_bytes += bytes;
+    } else if (is_required) {
+      // Only later replays keep it out, so no further one may overtake it.
+      if (fits_beside(older_bytes)) return;
+      has_waiting_replay = true;
     }
   }
 }

@@ -51,6 +51,7 @@ class ReplayRunner {
   bool MayUseReserve(const Replay& replay) const;
   // Creates and drops sessions. Each is charged for the tokens that its request has so far.
   void AssignMemory(bool is_required);
+  void AdmitReplays(bool is_required);
   // Returns the sessions that have rows to compute, after giving memory to those that fit.
   std::vector<std::shared_ptr<Session>> PrepareSessions(bool is_required);
   void CreateSession(Replay& replay);

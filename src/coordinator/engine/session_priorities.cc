@@ -30,9 +30,8 @@ std::vector<uint32_t> SessionTable::ListForegroundScopes() const {
   proto::CoordinatorLoad load;
   AddPriorityLoad(load);
   for (uint32_t peer = 0; peer < peers_.GetCoordinatorCount(); ++peer) {
-    if (!peers_.IsResponsive(peer)) continue;
-    load.mutable_foreground_scopes()->MergeFrom(
-        peers_.GetCoordinatorLoad(peer).foreground_scopes());
+    if (const std::optional<proto::RelayedLoad> peer_load = peers_.FindLiveLoad(peer))
+      load.mutable_foreground_scopes()->MergeFrom(peer_load->foreground_scopes());
   }
   return {load.foreground_scopes().begin(), load.foreground_scopes().end()};
 }

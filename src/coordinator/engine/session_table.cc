@@ -168,6 +168,8 @@ std::vector<bool> SessionTable::PrepareSessions() {
   UpdatePauses();
   AdmitWaitingSessions();
   while ((!waiting_.empty() || IsBlockingPeer()) && EvictPausedSession()) AdmitWaitingSessions();
+  // Nothing repairs the shares of a paused session, so its blocks may be unable to leave memory.
+  if (!admitted_.empty() && cache_.IsWriteBackFull()) EvictPausedSession();
   std::vector<bool> is_runnable;
   uint64_t backlog_row_count = 0;
   for (const auto& session : admitted_) {

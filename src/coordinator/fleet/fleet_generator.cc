@@ -168,7 +168,8 @@ void FleetGenerator::StartJob(InferenceJob job) {
   }
   const uint32_t job_count = own.job.is_background ? CountEngineJobs() : CountForegroundJobs();
   const bool stays_local = is_taken_over || job_count < options_.min_local_job_count;
-  if ((stays_local && !HasEnginePaused()) || !HasReadyPeer()) {
+  // The jobs on a paused engine get the free slots of peers in their order.
+  if ((HasEnginePaused() ? CountOwnJobs(std::nullopt) > 0 : stays_local) || !HasReadyPeer()) {
     return AssignJob(std::move(own), std::nullopt);
   }
   if (unassigned_jobs_.empty()) {
@@ -248,7 +249,7 @@ void FleetGenerator::OnStatus(GeneratorStatus status) {
   engine_session_limit_ = status.session_limit;
   if (is_engine_full_) ReturnExcessHostedJobs();
   if (is_engine_ready_) engine_ready_time_ = engine_status_time_;
-  if (HasEnginePaused() && HasReadyPeer()) MoveJobsFromEngine();
+  if (HasEnginePaused()) MoveJobsFromEngine();
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     if (options_.peer_names[index].empty()) continue;
     status.peer_stations.push_back({options_.peer_names[index], GetPeerState(index),

@@ -131,6 +131,11 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
     return !options_.keep_prompts_local && GetPeerState(peer_index) == PeerStationState::kReady;
   }
   bool HasReadyPeer() const;
+  uint32_t CountFreePeerSlots() const;
+  // These two apply while the engine is paused.
+  bool WaitsForPeer(const OwnJob& own) const;
+  // Takes a background job back from a peer for each foreground job that lacks a slot.
+  void RecallBackgroundJobs();
   // Whether the job is on the paused engine, and the log can still move it to its standby.
   bool IsAwaitingStandby(const OwnJob& own) const;
 

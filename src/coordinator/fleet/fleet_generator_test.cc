@@ -1,6 +1,7 @@
 #include "coordinator/fleet/fleet_generator.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/cache/memory_plan.h"
 #include "coordinator/control/log/log_fixture.h"
@@ -96,6 +97,7 @@ class FleetGeneratorTest : public ::testing::Test {
       InferenceJob job{id, spec.prompt, prompt_length, spec.parameters};
       job.is_background = starts_background_jobs_;
       job.is_correction = starts_corrections_;
+      job.submission_order = job_count_;
       stations_[index]->fleet.StartJob(job);
     }
     scheduler_.RunFor(milliseconds(450));
@@ -265,6 +267,49 @@ TEST_F(FleetGeneratorTest, AnswersContinueWhenPeersDieStallOrPause) {
   EXPECT_THAT(CountEngineJobs(), ElementsAre(12, 0, 0, 0));
   EXPECT_EQ(stations_[0]->engine.standbys.size(), 12);
   ExpectFullAnswers(0);
+}
+
+class FullPeersTest : public FleetGeneratorTest {
+ protected:
+  // Station `index` is paused, and has more jobs than its peers host.
+  void FillPeers(uint32_t index, bool is_background, uint32_t token_count) {
+    PauseEngine(index);
+    scheduler_.RunFor(seconds(2));
+    starts_background_jobs_ = is_background;
+    StartJobs(index, 60, token_count, /*prefix_length=*/9);
+    starts_background_jobs_ = false;
+  }
+
+  std::string StartQuestion() {
+    StartJobs(0, 1, 5);
+    return std::to_string(job_count_);
+  }
+
+  size_t CountTokens(const std::string& id) { return stations_[0]->recorder.answers[id].size(); }
+};
+
+TEST_F(FullPeersTest, LaterJobsWithLongerPromptsDoNotOvertakeAQuestion) {
+  FillPeers(0, /*is_background=*/false, 100);
+  const std::string id = StartQuestion();
+  for (int count = 0; count < 10; ++count) StartJobs(0, 60, 100, /*prefix_length=*/9);
+  EXPECT_EQ(CountTokens(id), 5);
+}
+
+TEST_F(FullPeersTest, QuestionTakesTheSlotOfItsStationsBackgroundJob) {
+  FillPeers(0, /*is_background=*/true, 3000);
+  const std::string id = StartQuestion();
+  scheduler_.RunFor(seconds(2));
+  EXPECT_EQ(CountTokens(id), 5);
+  ExpectFullAnswers(0);
+}
+
+// journal/bugs/hosted-batch-refuses-question.md
+TEST_F(FullPeersTest, KnownIssueBackgroundJobsOfAnotherStationKeepAQuestionOut) {
+  PauseEngine(0);
+  FillPeers(1, /*is_background=*/true, 3000);
+  const std::string id = StartQuestion();
+  scheduler_.RunFor(seconds(10));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountTokens(id), 5), "CountTokens");
 }
 
 TEST_F(FleetGeneratorTest, CorrectionsStayAtHomeBesideIdlePeers) {

@@ -161,17 +161,58 @@ void FleetGenerator::AssignJobs(std::vector<OwnJob> jobs) {
   }
 }
 
-void FleetGenerator::MoveJobsFromEngine() {
+uint32_t FleetGenerator::CountFreePeerSlots() const {
+  uint32_t count = 0;
+  for (uint32_t index = 0; index < peers_.size(); ++index) {
+    if (MayDelegateTo(index))
+      count += std::min(peers_[index].offer->job_limit() - CountOwnJobs(index), 1U << 16);
+  }
+  return count;
+}
+
+bool FleetGenerator::WaitsForPeer(const OwnJob& own) const {
+  return !own.peer_index && own.MayRunAtPeer() && !IsAwaitingStandby(own);
+}
+
+void FleetGenerator::RecallBackgroundJobs() {
+  int64_t missing_count = -int64_t{CountFreePeerSlots()};
   std::vector<OwnJob> jobs;
   for (const auto& [request_id, own] : jobs_) {
-    if (!own.peer_index && !IsAwaitingStandby(own)) jobs.push_back(own);
+    if (!own.job.is_background && WaitsForPeer(own)) ++missing_count;
   }
-  const std::vector<std::optional<uint32_t>> peer_indexes = ChoosePeers(jobs);
-  for (size_t index = 0; index < jobs.size(); ++index) {
-    // A job stays on a paused engine, with its cache, unless a peer has room.
-    if (!peer_indexes[index]) continue;
-    StopJob(jobs[index].job.request_id);
-    AssignJob(std::move(jobs[index]), peer_indexes[index]);
+  for (const auto& [request_id, own] : jobs_) {
+    if (own.job.is_background && own.peer_index && --missing_count >= 0) jobs.push_back(own);
+  }
+  for (OwnJob& own : jobs) {
+    StopJob(own.job.request_id);
+    AssignJob(std::move(own), std::nullopt);
+  }
+}
+
+void FleetGenerator::MoveJobsFromEngine() {
+  RecallBackgroundJobs();
+  if (!HasReadyPeer()) return;
+  std::vector<OwnJob> jobs;
+  for (const auto& [request_id, own] : jobs_) {
+    if (WaitsForPeer(own)) jobs.push_back(own);
+  }
+  std::ranges::stable_sort(jobs, {}, [](const OwnJob& own) {
+    return std::pair(own.job.is_background, own.job.submission_order);
+  });
+  // A background job must not take a slot that was freed for a question.
+  if (!jobs.empty() && !jobs.front().job.is_background)
+    std::erase_if(jobs, [](const OwnJob& own) { return own.job.is_background; });
+  // A placement prefers long prompts, so it gets only as many jobs as there are free slots.
+  for (std::span<OwnJob> rest = jobs; !rest.empty() && HasReadyPeer();) {
+    const std::span<OwnJob> group = rest.first(std::min<size_t>(rest.size(), CountFreePeerSlots()));
+    const std::vector<std::optional<uint32_t>> peer_indexes = ChoosePeers(group);
+    for (size_t index = 0; index < group.size(); ++index) {
+      // A job stays on a paused engine, with its cache, unless a peer has room.
+      if (!peer_indexes[index]) continue;
+      StopJob(group[index].job.request_id);
+      AssignJob(std::move(group[index]), peer_indexes[index]);
+    }
+    rest = rest.subspan(group.size());
   }
 }
 

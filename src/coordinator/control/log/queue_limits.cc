@@ -163,13 +163,18 @@ Status CheckProtectedBytes(const RequestLogOptions& options, const StationState&
   const bool fits_reserve =
       user_bytes + EstimateRemainingBytes(request) <= options.user_reserve_bytes &&
       total_bytes <= options.max_protected_bytes + options.reserve_bytes;
-  if (total_bytes + user_bytes <= options.max_protected_bytes || fits_reserve) return {};
+  // With a weight of 3, a user's background requests stop at half of what the user may have.
+  const uint64_t user_weight = request.spec.is_background ? 3 : 1;
+  if (total_bytes + user_weight * user_bytes <= options.max_protected_bytes || fits_reserve)
+    return {};
   return MakeError(
       StatusCode::kResourceExhausted,
       "this user's requests that are active, unread or finished in the last minute would take "
-      "{} bytes at max_tokens, and those of all users {}; the limit for the sum of both is {}. "
+      "{} bytes at max_tokens, and those of all users {}; the limit for the sum of both is {}{}. "
       "Read or delete the unread answers, which GET /v1/requests lists",
-      user_bytes, total_bytes, options.max_protected_bytes);
+      user_bytes, total_bytes, options.max_protected_bytes,
+      request.spec.is_background ? ", in which a background request counts the user's three times"
+                                 : "");
 }
 
 }  // namespace codedlm::coordinator

@@ -1,0 +1,21 @@
+"""The streams of two stations that each have a copy of one answer."""
+
+import json
+
+
+def _format_stream(token_ids, text, finish_reason):
+    update = {"ticket": "AA==", "token_ids": token_ids}
+    chunk = {"choices": [{"delta": {"content": text}, "finish_reason": finish_reason}]}
+    return (
+        f": continuation {json.dumps(update)}\nid: {len(token_ids)}\ndata: {json.dumps(chunk)}\n\n"
+    )
+
+
+def format_first_stream():
+    """It breaks after the tokens 1 and 2, whose text is "a"."""
+    return _format_stream([1, 2], "a", None)
+
+
+def format_resumed_stream(token_ids):
+    """It ends the answer with the text "b"."""
+    return _format_stream(token_ids, "b", "stop") + "data: [DONE]\n\n"
