@@ -79,6 +79,13 @@ Status StoreUpload(ApiContext& context, const RouteCall& call, Result<Upload> up
   file.set_byte_count(upload->byte_count);
   file.set_request_count(upload->input.request_count);
   file.set_endpoint(upload->input.endpoint);
+  file.set_content_digest(std::string(ViewText(upload->digest)));
+  // The SDKs repeat an upload without a key, and the first attempt's chunks count towards the
+  // quota.
+  if (net::GetHeader(call.request.headers, "idempotency-key").empty()) {
+    CODEDLM_RETURN_IF_ERROR(
+        batch::AdoptIncompleteUpload(context.log.GetState().GetBatchValues(), file));
+  }
   coordinator::Mutation mutation = batch::MakeUpload(
       file, std::make_shared<std::vector<std::string>>(std::move(upload->input.chunks)));
   mutation.deadline = context.loop.GetTime() + kUploadTimeout;

@@ -197,6 +197,17 @@ Status PlanResults(const ValueTree& values, BatchValue batch,
 
 }  // namespace
 
+Status AdoptIncompleteUpload(const ValueTree& values, FileValue& file) {
+  CODEDLM_ASSIGN_OR_RETURN(const auto files, ListRecords<FileValue>(values, file.header().user()));
+  for (const FileValue& other : files) {
+    if (!other.is_complete() && other.content_digest() == file.content_digest() &&
+        other.filename() == file.filename()) {
+      file.mutable_header()->set_id(other.header().id());
+    }
+  }
+  return {};
+}
+
 Mutation MakeUpload(const FileValue& file, std::shared_ptr<const std::vector<std::string>> chunks) {
   return MakeMutation(
       MakeRecordKey(file),

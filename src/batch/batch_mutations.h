@@ -13,6 +13,8 @@
 
 namespace codedlm::batch {
 
+// Gives `file` the id of its user's incomplete upload of the same content, if there is one.
+Status AdoptIncompleteUpload(const coordinator::ValueTree& values, proto::FileValue& file);
 // The file becomes complete with its last chunk. Fails with kResourceExhausted at a quota.
 coordinator::Mutation MakeUpload(const proto::FileValue& file,
                                  std::shared_ptr<const std::vector<std::string>> chunks);

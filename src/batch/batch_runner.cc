@@ -245,7 +245,7 @@ void BatchRunner::HandleResponse(Run& run, uint32_t line_number, const LineRespo
     run.waiting_lines.push_front(std::move(run.open_lines.extract(line_number).mapped()));
     return;
   }
-  if (response.body.size() <= kMaxResponseBytes) line.request_id = response.request_id;
+  line.request_id = response.request_id;
   run.results.push_back(FormatResult(run.batch.header().id(), line.input, response));
   if (entry != nullptr) run.results.back().model_digest = ViewText(model_digest_);
   CommitResults(run);

@@ -314,6 +314,28 @@ TEST_F(BatchRunnerTest, SubmissionOvertakesALongUpload) {
   EXPECT_LT(GetValues().GetTotals(directory).key_count, 128);
 }
 
+TEST_F(BatchRunnerTest, RepeatedUploadContinuesTheInterruptedOne) {
+  const auto make_file = [&](const char* content_digest) {
+    FileValue file;
+    *file.mutable_header() = MakeHeader("user");
+    file.set_content_digest(content_digest);
+    EXPECT_TRUE(AdoptIncompleteUpload(GetValues(), file).IsOk());
+    return file;
+  };
+  const FileValue first = make_file("a");
+  const std::string directory = UserKeys("user").MakeDataDirectory(first.header().id());
+  GetLog(1).CommitUserChange("", MakeUpload(first, MakeChunks(128, 64 << 10)),
+                             [](const Status&) {});
+  ASSERT_TRUE(RunUntil([&] { return GetValues().GetTotals(directory).key_count > 90; }));
+  KillCoordinator(1);
+  RunFor(3);
+  EXPECT_NE(make_file("b").header().id(), first.header().id());
+  const FileValue repeated = make_file("a");
+  EXPECT_TRUE(CommitChange(MakeUpload(repeated, MakeChunks(128, 64 << 10))).IsOk());
+  EXPECT_EQ(GetValues().GetTotals(directory).key_count, 128);
+  EXPECT_NE(make_file("a").header().id(), first.header().id());
+}
+
 TEST_F(BatchRunnerTest, RetentionStartsAtTheEndAndContinuesAfterARestart) {
   SetPauseReason("no devices");
   const BatchValue batch = CreateBatch(3);

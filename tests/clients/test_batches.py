@@ -173,6 +173,11 @@ def test_response_in_several_parts_is_stored_whole_up_to_the_limit(shared_statio
     [error] = read_lines(client, batch.error_file_id)
     assert error["error"]["code"] == "response_too_large"
 
+    def has_unread_request():
+        return any(entry["is_unread"] for entry in client.get("/requests", cast_to=object)["data"])
+
+    wait_until(lambda: not has_unread_request(), "no line counts towards the user's bytes", 60)
+
 
 def test_batch_belongs_to_its_user_and_ends_with_its_key(shared_station):
     replica = shared_station.replicas[0]

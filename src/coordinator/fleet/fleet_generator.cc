@@ -253,7 +253,8 @@ void FleetGenerator::OnStatus(GeneratorStatus status) {
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     if (options_.peer_names[index].empty()) continue;
     status.peer_stations.push_back({options_.peer_names[index], GetPeerState(index),
-                                    CountOwnJobs(index), host_.CountJobs(index)});
+                                    CountOwnJobs(index), host_.CountJobs(index),
+                                    host_.CountBackgroundJobs(index)});
     if (!MayDelegateTo(index)) continue;
     status.free_delegation_slot_count +=
         std::min(peers_[index].offer->job_limit() - CountOwnJobs(index), kMaxCountedSlotCount);

@@ -297,6 +297,7 @@ TEST_F(FullPeersTest, LaterJobsWithLongerPromptsDoNotOvertakeAQuestion) {
 
 TEST_F(FullPeersTest, QuestionTakesTheSlotOfItsStationsBackgroundJob) {
   FillPeers(0, /*is_background=*/true, 3000);
+  EXPECT_EQ(GetStatus(1).peer_stations[0].hosted_background_job_count, CountEngineJobs()[1]);
   const std::string id = StartQuestion();
   scheduler_.RunFor(seconds(2));
   EXPECT_EQ(CountTokens(id), 5);

@@ -13,6 +13,12 @@ uint32_t JobHost::CountJobs(uint32_t peer_index) const {
                        [&](const auto& entry) { return entry.second.peer_index == peer_index; });
 }
 
+uint32_t JobHost::CountBackgroundJobs(uint32_t peer_index) const {
+  return std::ranges::count_if(jobs_, [&](const auto& entry) {
+    return entry.second.peer_index == peer_index && entry.second.is_background;
+  });
+}
+
 uint32_t JobHost::CountBlocks(std::optional<uint32_t> peer_index) const {
   uint32_t block_count = 0;
   for (const auto& [request_id, hosted] : jobs_) {
@@ -59,8 +65,12 @@ void JobHost::StartJob(uint32_t peer_index, const proto::FleetJob& message, bool
   const CacheScope scope = ParseCacheScope(message.cache_scope());
   job->cache_scope =
       FormatCacheScope({scope.shared_token_count, qualify_name("station", scope.name)});
-  jobs_[job->request_id] = {peer_index, message.job_id(), CountJobBlocks(*job), started_job_count_,
-                            static_cast<uint32_t>(job->tokens.size() - job->prompt_token_count)};
+  jobs_[job->request_id] = {peer_index,
+                            message.job_id(),
+                            CountJobBlocks(*job),
+                            started_job_count_,
+                            static_cast<uint32_t>(job->tokens.size() - job->prompt_token_count),
+                            job->is_background};
   prefixes_.AddPrompt(options_.namer, job->tokens);
   engine_.StartJob(*std::move(job));
 }

@@ -24,6 +24,7 @@ class JobHost {
 
   uint32_t GetJobCount() const { return jobs_.size(); }
   uint32_t CountJobs(uint32_t peer_index) const;
+  uint32_t CountBackgroundJobs(uint32_t peer_index) const;
   // The cache blocks that the jobs of `peer_index` reserve, or those of all peers for nullopt.
   uint32_t CountBlocks(std::optional<uint32_t> peer_index) const;
 
@@ -47,6 +48,7 @@ class JobHost {
     uint32_t block_count = 0;
     uint64_t start_index = 0;  // Higher for a later job.
     uint32_t next_answer_index = 0;
+    bool is_background = false;
   };
   using HostedJobs = std::map<std::string, HostedJob>;  // By the engine's request id.
 

@@ -100,8 +100,9 @@ enum class PeerStationState { kUnreachable, kOtherModel, kPaused, kBusy, kReady 
 struct PeerStationReport {
   std::string name;
   PeerStationState state = PeerStationState::kUnreachable;
-  uint32_t delegated_job_count = 0;  // This station's jobs that run there.
-  uint32_t hosted_job_count = 0;     // Its jobs that run here.
+  uint32_t delegated_job_count = 0;          // This station's jobs that run there.
+  uint32_t hosted_job_count = 0;             // Its jobs that run here.
+  uint32_t hosted_background_job_count = 0;  // Of those.
 };
 
 // A job that must compute earlier positions before its next token: those of its prompt or, after a

@@ -128,7 +128,9 @@ bool Auditor::IsStationBusy() const {
   }
   return std::ranges::any_of(peers_.GetViews(), [](const CoordinatorView& view) {
     return std::ranges::any_of(view.report.generator.peer_stations,
-                               &PeerStationReport::hosted_job_count);
+                               [](const PeerStationReport& peer) {
+                                 return peer.hosted_job_count > peer.hosted_background_job_count;
+                               });
   });
 }
 

@@ -209,6 +209,13 @@ TEST_F(AuditorTest, AuditsRunBesideBackgroundRequestsButNotBesideHostedJobs) {
   EXPECT_EQ(ReadRecord(background_id).state, RequestState::kRunning);
 }
 
+TEST_F(AuditorTest, AuditsRunBesideHostedBackgroundJobs) {
+  StartAuditingStation();
+  GetGenerator(1).status.peer_stations = {
+      {.name = "peer", .hosted_job_count = 2, .hosted_background_job_count = 2}};
+  EXPECT_EQ(AwaitAudit(SubmitRequest(0, MakeSpec(5))).audit.state, AuditState::kPassed);
+}
+
 TEST_F(AuditorTest, WrongTokenizationBlamesItsCoordinatorAndIsCorrected) {
   StartAuditingStation();
   RequestSpec spec = MakeSpec(5);

@@ -71,6 +71,7 @@ proto::HeartbeatGenerator EncodeGeneratorStatus(const GeneratorStatus& status) {
     peer.set_state(static_cast<uint32_t>(report.state));
     peer.set_delegated_job_count(report.delegated_job_count);
     peer.set_hosted_job_count(report.hosted_job_count);
+    peer.set_hosted_background_job_count(report.hosted_background_job_count);
   }
   for (const std::string& id : status.delegated_request_ids) message.add_delegated_request_ids(id);
   message.set_impairment_reason(status.impairment_reason);
@@ -108,9 +109,9 @@ GeneratorStatus DecodeGeneratorStatus(const proto::HeartbeatGenerator& message) 
               status.damage_counts.begin());
   for (const proto::HeartbeatPeerStation& peer : message.peer_stations()) {
     const bool is_known = peer.state() <= static_cast<uint32_t>(PeerStationState::kReady);
-    status.peer_stations.push_back({peer.name(),
-                                    static_cast<PeerStationState>(is_known ? peer.state() : 0),
-                                    peer.delegated_job_count(), peer.hosted_job_count()});
+    status.peer_stations.push_back(
+        {peer.name(), static_cast<PeerStationState>(is_known ? peer.state() : 0),
+         peer.delegated_job_count(), peer.hosted_job_count(), peer.hosted_background_job_count()});
   }
   status.delegated_request_ids.insert(message.delegated_request_ids().begin(),
                                       message.delegated_request_ids().end());
