@@ -6,3 +6,4 @@
 - **Fix.** It counts as read once its error is stored.
 - **Cost.** Above 32 MiB of retained requests, the size limits may delete such a text before the retention period ends. The line is then an error that the user must run again.
 - **Test.** `test_response_in_several_parts_is_stored_whole_up_to_the_limit`.
+- **What failed.** That test first failed once under load. The likely cause: the callback that records deliveries belonged to the run, which a tick can erase once the last results have ended the batch. It now outlives the run.

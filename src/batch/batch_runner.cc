@@ -257,16 +257,26 @@ void BatchRunner::CommitResults(Run& run) {
   const auto on_done = [this, &run, count = std::ssize(run.results)](const Status& status) {
     run.is_committing = false;
     if (!status.IsOk()) return HandleError(status);  // The next tick repeats the commit.
-    for (const LineResult& result : std::span(run.results).first(count)) {
-      const std::string id = run.open_lines.extract(result.line_number).mapped().request_id;
-      if (!id.empty()) log_.RecordDelivery(id);
-    }
+    for (const LineResult& result : std::span(run.results).first(count))
+      run.open_lines.erase(result.line_number);
     run.results.erase(run.results.begin(), run.results.begin() + count);
     CommitResults(run);
     StartLines();
   };
-  log_.CommitUserChange("", MakeResultCommit(run.batch, run.results, GetUnixSeconds(loop_)),
-                        run.guard.WrapCallback(on_done));
+  std::set<std::string> request_ids;
+  for (const LineResult& result : run.results)
+    request_ids.insert(run.open_lines.at(result.line_number).request_id);
+  request_ids.erase("");
+  const coordinator::RequestLog::StatusCallback continue_run = run.guard.WrapCallback(on_done);
+  // The last results end the batch, so a tick can erase the run before their commit is confirmed.
+  log_.CommitUserChange(
+      "", MakeResultCommit(run.batch, run.results, GetUnixSeconds(loop_)),
+      guard_.WrapCallback([this, request_ids, continue_run](const Status& status) {
+        if (status.IsOk()) {
+          for (const std::string& id : request_ids) log_.RecordDelivery(id);
+        }
+        continue_run(status);
+      }));
 }
 
 void BatchRunner::CommitOnce(coordinator::Mutation mutation) {

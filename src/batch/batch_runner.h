@@ -50,7 +50,7 @@ class BatchRunner {
     InputLine input;
     uint32_t attempt_index = 0;
     std::shared_ptr<void> call;
-    std::string request_id;  // Of a finished request whose whole response is in the result.
+    std::string request_id;  // Of the finished request that has given the result.
   };
   struct Run {
     proto::BatchValue batch;  // Only its constant members are used.
