@@ -181,6 +181,7 @@ TEST_F(EngineReplaySharingTest, LaterReplaysDoNotOvertakeALongOneForever) {
   StartReplay("long", "analyst", kLongTokenCount);
   for (int index = 1; index < 4; ++index) {
     StartReplay(std::to_string(index), fmt::format("user {}", index), 3);
+    scheduler_.RunFor(std::chrono::seconds(1));
     engines_[1]->engine.UpdateReplays({.stopped_ids = {std::to_string(index - 1)}});
   }
   WaitUntil([&] { return std::ranges::count(sampled_ids_, "long") == 1; });
