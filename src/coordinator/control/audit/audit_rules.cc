@@ -206,8 +206,15 @@ Verdict DecideVerdict(const RequestRecord& request, uint64_t auditor_mask) {
 }
 
 void ApplyVerdict(const Verdict& verdict, const VerdictContext& context, AuditLedger& ledger) {
-  PurgeBlocks(verdict.outvoted_mask | verdict.suspect_mask | verdict.unconfirmed_mask, context,
-              ledger);
+  const uint64_t unblamable_mask = FindUnblamableCoordinators(context, ledger);
+  const uint64_t producer_mask = verdict.suspect_mask | verdict.unconfirmed_mask;
+  // The data behind the answer is then revoked already: by that board's new cache epoch, or by the
+  // purge that began the separation. A backlog of such answers must not restart running ones.
+  const bool is_revoked = (producer_mask & unblamable_mask) != 0 ||
+                          (std::popcount(producer_mask) > 1 && ledger.separated_answer_count > 0 &&
+                           context.submission_revision <= ledger.separation_revision);
+  PurgeBlocks((verdict.outvoted_mask & ~unblamable_mask) | (is_revoked ? 0 : producer_mask),
+              context, ledger);
   QuarantineCoordinators(verdict.outvoted_mask, "two coordinators contradict its audit of", context,
                          ledger);
   if (verdict.state == AuditState::kPassed && ledger.separated_answer_count > 0 &&
@@ -219,7 +226,7 @@ void ApplyVerdict(const Verdict& verdict, const VerdictContext& context, AuditLe
   if (std::has_single_bit(verdict.suspect_mask))
     return QuarantineCoordinators(verdict.suspect_mask, "it has miscomputed", context, ledger);
   // A separation only serves to find the faulty suspect.
-  if (verdict.suspect_mask == 0 ||
+  if (is_revoked || verdict.suspect_mask == 0 ||
       (verdict.suspect_mask & FindUnblamableCoordinators(context, ledger)) != 0) {
     return;
   }

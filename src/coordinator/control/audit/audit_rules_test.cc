@@ -166,19 +166,21 @@ TEST(AuditRulesTest, NeitherAPeerStationNorAFormerBoardGetsACoordinatorBlamed) {
   VerdictContext context = MakeContext();
   context.trust_revisions[2] = context.submission_revision + 1;
   ApplyVerdict({.state = AuditState::kFailed, .suspect_mask = 0b100}, context, ledger);
-  EXPECT_EQ(
-      ledger,
-      (AuditLedger{
-          .standings = {{2, {.purge_count = 1, .failure_count = context.failure_counts[2] + 1}}},
-          .failed_audit_count = 2}));
+  EXPECT_EQ(ledger, AuditLedger{.failed_audit_count = 2});
 }
 
-TEST(AuditRulesTest, FailureBesideAQuarantinedSuspectPurgesAllSuspectsAndSeparatesNoCaches) {
+TEST(AuditRulesTest, BacklogFromBeforeASeparationOrAQuarantinePurgesNothingAgain) {
   AuditLedger ledger;
-  ApplyVerdict({.state = AuditState::kFailed, .suspect_mask = 0b001}, MakeContext(), ledger);
-  ApplyVerdict({.state = AuditState::kFailed, .suspect_mask = 0b011}, MakeContext(), ledger);
-  EXPECT_EQ(ledger.standings[0].purge_count, 2);
-  EXPECT_EQ(ledger.standings[1].purge_count, 1);
+  const auto fail_answer = [&](uint64_t suspect_mask, store::Revision submission_revision) {
+    ApplyVerdict({.state = AuditState::kFailed, .suspect_mask = suspect_mask},
+                 MakeContext(submission_revision), ledger);
+    return std::pair(ledger.standings[0].purge_count, ledger.standings[1].purge_count);
+  };
+  EXPECT_EQ(fail_answer(0b011, 10), std::pair(1U, 1U));
+  EXPECT_EQ(fail_answer(0b011, 11), std::pair(1U, 1U));
+  EXPECT_EQ(fail_answer(0b011, 21), std::pair(2U, 2U)) << "submitted after the separation";
+  EXPECT_EQ(fail_answer(0b001, 12), std::pair(3U, 2U));
+  EXPECT_EQ(fail_answer(0b011, 13), std::pair(3U, 2U));
   EXPECT_EQ(ledger.standings[1].fault_revision, 0);
   EXPECT_EQ(ledger.separated_answer_count, 0);
 }
