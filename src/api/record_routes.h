@@ -71,7 +71,7 @@ Result<Record> FindVisibleRecord(const ApiContext& context, const std::string& u
   const batch::ValueTree& values = context.log.GetState().GetBatchValues();
   for (const std::string& directory :
        batch::ListUserDirectories(values, user == kAdministratorUser ? "" : user)) {
-    const std::string key = directory + batch::kRecordDirectory<Record> + id;
+    const std::string key = fmt::format("{}{}{}", directory, batch::kRecordDirectory<Record>, id);
     if (values.FindEntry(key) == nullptr) continue;
     CODEDLM_ASSIGN_OR_RETURN(Record record, batch::ReadRecord<Record>(values, key));
     if constexpr (kIsFile) {
