@@ -9,3 +9,5 @@
 - **Failed attempts.** Writing the key after the store's start was rejected, because the replaced key would work in between.
 - **Cost.** A lost change of the configuration returns with the key, without `station update`.
 - **Test.** `test_only_the_directory_accepts_a_loss_and_a_lost_key_change_is_restored` in `tests/boards/test_administrator_key.py`.
+
+The first version compared only the spec's key, and so revived the key of a removed `api_key_file`, as an independent tester (a model) showed. A retired key that the copy lacks now counts too.

@@ -37,7 +37,8 @@ None beyond those pages'.
 ## Closed for users in 0.6.0
 
 Clients now go to a peer station themselves, so the second rejected approach became cheap. Until k + f devices have answered a start, users' keys get 503 on every route but the diagnostic ones.
-A station that has re-encoded needs only its present k + f, because it would otherwise never serve again.
+A station that has re-encoded or has excluded liars needs only as many devices as a token does, because it would otherwise never serve again. The first version overlooked the exclusions:
+an independent tester (a model) showed that 7 of 11 devices, with both liars excluded, then served no user after a power cut.
 
 **Cost.** After a power cut of all voters, a station with fewer devices than that no longer hands users' requests to its peers. Stock clients without `codedlm proxy` get 503. A station whose devices are up loses nothing.
 

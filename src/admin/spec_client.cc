@@ -137,7 +137,8 @@ Status DeliverLostKeyChange(const station::StationDirectory& directory) {
   CODEDLM_ASSIGN_OR_RETURN(const auto replies, FetchSpecReplies(directory, {spec}));
   for (const SpecReply& reply : replies) {
     if (reply.has_store || !record.DescendsFrom(reply.record.revision) ||
-        record.content.api_key_digest == reply.record.content.api_key_digest) {
+        (record.content.api_key_digest == reply.record.content.api_key_digest &&
+         std::ranges::includes(reply.record.retired_key_digests, record.retired_key_digests))) {
       continue;
     }
     const Result<Json> result =

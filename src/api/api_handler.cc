@@ -160,11 +160,18 @@ bool ApiHandler::WorksWithoutStore(const net::HttpRequest& request) const {
 
 Status ApiHandler::CheckStoreWitnesses(const net::HttpRequest& request) const {
   const station::CoordinatorConfig& config = context_.options.config;
-  const coordinator::MaintenanceRecord maintenance =
-      context_.log.GetMaintenanceRecord().value_or(coordinator::MaintenanceRecord());
-  const Status status = context_.options.check_store_witnesses(
-      maintenance.GetDataShardCount(config.device_count, config.data_shard_count));
-  return status.IsOk() || FindUser(request) == kAdministratorUser ? Status() : status;
+  const auto& check_witnesses = context_.options.check_store_witnesses;
+  if (check_witnesses(config.data_shard_count + config.max_faulty_count).IsOk() ||
+      FindUser(request) == kAdministratorUser) {
+    return {};
+  }
+  // A station that has re-encoded or has excluded its liars answers with fewer devices.
+  const coordinator::StationStatus status = context_.log.GetStationStatus();
+  const auto excluded_count = static_cast<uint32_t>(
+      std::ranges::count_if(status.slots, [](const auto& slot) { return slot.is_excluded; }));
+  return check_witnesses(
+      status.maintenance.GetDataShardCount(config.device_count, config.data_shard_count) +
+      config.max_faulty_count - std::min(config.max_faulty_count, excluded_count));
 }
 
 // A command with a revision does not depend on its connection. Any other call ends with it.

@@ -424,6 +424,26 @@ TEST_F(ApiHandlerTest, StoreThatNoDevicesHaveConfirmedServesOnlyTheAdministrator
   EXPECT_EQ(SendRequest({.path = "/v1/requests"}, key).status, 503);
 }
 
+TEST_F(ApiHandlerTest, ExcludedLiarsNeedNotConfirmTheStore) {
+  ApiOptions options{.models = &models_, .is_administrator_key = [](auto) { return false; }};
+  options.config.data_shard_count = 6;
+  options.config.max_faulty_count = 2;
+  options.check_store_witnesses = [this](uint32_t count) {
+    return count <= 7 ? Status() : store_error_;
+  };
+  ApiHandler handler(loop_, worker_, log_, options);
+  ON_CALL(log_, FindApiKey).WillByDefault(Return(coordinator::ApiKeyRecord{.user = "u"}));
+  for (const bool is_excluded : {false, true}) {
+    coordinator::StationStatus status;
+    status.slots.emplace_back().is_excluded = is_excluded;
+    ON_CALL(log_, GetStationStatus).WillByDefault(Return(status));
+    bool is_admitted = !is_excluded;
+    handler.CheckHeaders({.path = "/v1/requests", .headers = {{"x-api-key", GenerateUserKey()}}},
+                         false, "127.0.0.1", [&](const auto& refusal) { is_admitted = !refusal; });
+    EXPECT_EQ(is_admitted, is_excluded);
+  }
+}
+
 TEST_F(ApiHandlerTest, WriteNeedsACurrentMirrorButAReadDoesNot) {
   ON_CALL(log_, FindApiKey).WillByDefault(Return(coordinator::ApiKeyRecord{.user = "u"}));
   ON_CALL(log_, CheckStoreAccess).WillByDefault(Return(store_error_));

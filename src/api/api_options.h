@@ -43,7 +43,7 @@ struct ApiOptions {
   // As SpecReplica::IsAdministratorKey. ApiServer sets it.
   std::function<bool(std::string_view key)> is_administrator_key;
   // As EtcdStore::CheckWitnesses.
-  std::function<Status(uint32_t data_shard_count)> check_store_witnesses = [](uint32_t) {
+  std::function<Status(uint32_t required_count)> check_store_witnesses = [](uint32_t) {
     return Status();
   };
   // As EtcdStore::IdentifyLoss.

@@ -202,14 +202,13 @@ class SupervisedEtcdStore final : public EtcdStore {
     return supervisor_ ? supervisor_->IdentifyLoss() : MakeNonVoterError();
   }
 
-  Status CheckWitnesses(uint32_t data_shard_count) const override {
+  Status CheckWitnesses(uint32_t required_count) const override {
     if (!unconfirmed_marker_) return {};
     const uint32_t count = witnesses_.CountAnsweredDevices();
-    const uint32_t required_count = data_shard_count + options_.max_faulty_count;
     const Marker record =
         witnesses_.FindHighestRecord(GetMarkerEpoch(*unconfirmed_marker_), epoch_);
-    if (data_shard_count < options_.data_shard_count && count >= required_count &&
-        record <= *unconfirmed_marker_) {
+    if (required_count < options_.data_shard_count + options_.max_faulty_count &&
+        count >= required_count && record <= *unconfirmed_marker_) {
       return {};
     }
     return MakeError(StatusCode::kUnavailable,

@@ -46,9 +46,9 @@ class EtcdStore : public KeyValueStore {
   virtual Result<int64_t> IdentifyLoss() = 0;
 
   // Returns kUnavailable after a start or an accepted loss that too few devices have confirmed,
-  // because the content may then lack acknowledged writes. `data_shard_count` is the k with which
-  // the station computes. Below the configured one, that many devices and f more are enough.
-  virtual Status CheckWitnesses(uint32_t data_shard_count) const = 0;
+  // because the content may then lack acknowledged writes. `required_count` is the number of
+  // devices with which the station computes. If it is below k + f, that many answers are enough.
+  virtual Status CheckWitnesses(uint32_t required_count) const = 0;
 
   // Takes each coordinator's generation, by id, from the store's current content. A voter saves
   // them, because a replaced board can keep its successor from joining, and so the store from

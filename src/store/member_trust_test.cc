@@ -209,7 +209,7 @@ TEST_F(MemberTrustTest, RestoredBackupIsNeverConfirmedByTheDevices) {
   StartAll();
   for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
   const PeriodicTimer timer(loop_, std::chrono::milliseconds(1), [&] {
-    for (uint32_t id = 0; id < 3; ++id) EXPECT_FALSE(GetStore(id).CheckWitnesses(1).IsOk());
+    for (uint32_t id = 0; id < 3; ++id) EXPECT_FALSE(GetStore(id).CheckWitnesses(3).IsOk());
   });
   online_device_count_ = device_count;
   ExpectLossReport();
@@ -222,12 +222,12 @@ TEST_F(MemberTrustTest, StartWithoutDevicesIsConfirmedByThoseThatTheStationCompu
   const uint32_t device_count = std::exchange(online_device_count_, 0);
   StartAll();
   ASSERT_TRUE(WaitForAccess(0));
-  EXPECT_THAT(GetStore(0).CheckWitnesses(1).GetMessage(), ::testing::HasSubstr("0 of"));
+  EXPECT_THAT(GetStore(0).CheckWitnesses(3).GetMessage(), ::testing::HasSubstr("0 of"));
   online_device_count_ = 3;  // With k = 1 and f = 2.
-  EXPECT_TRUE(RetryUntilSuccess([&] { return GetStore(0).CheckWitnesses(1).IsOk(); }));
-  EXPECT_FALSE(GetStore(0).CheckWitnesses(8).IsOk());
+  EXPECT_TRUE(RetryUntilSuccess([&] { return GetStore(0).CheckWitnesses(3).IsOk(); }));
+  EXPECT_FALSE(GetStore(0).CheckWitnesses(10).IsOk());
   online_device_count_ = device_count;
-  EXPECT_TRUE(RetryUntilSuccess([&] { return GetStore(0).CheckWitnesses(8).IsOk(); }));
+  EXPECT_TRUE(RetryUntilSuccess([&] { return GetStore(0).CheckWitnesses(10).IsOk(); }));
 }
 
 // Tokens are delivered like these writes, for which nobody calls ProtectRevision.
