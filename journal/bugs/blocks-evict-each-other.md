@@ -5,4 +5,4 @@
 - **Cause.** The free memory counted every sketch of a session's resident blocks as trimmed, but a sketch is kept for 5 s after its last use. A load therefore exceeded the budget and evicted a block, and that eviction renewed the 5 s.
 - **Fix.** A sketch counts as free memory only once it can be trimmed.
 - **Cost.** Such a block becomes resident up to 5 s later.
-- **Test.** `EngineSketchTest.LoadedBlockEvictsNoOtherBlockOfItsSession`.
+- **Test.** `EngineSketchTest.LoadedBlockEvictsNoOtherBlockOfItsSession`. The earlier bound on the wait remains as a guard, but no mutation checks it any more.

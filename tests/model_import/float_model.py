@@ -47,7 +47,7 @@ def compare_perplexity(source_directory, text, window_lengths, token_count):
                 source_directory,
                 Path(temporary, str(bits)),
                 f"--weight-bits={bits}",
-                "--max-divergence=10",
+                *(["--max-divergence=10"] if bits < 8 else []),
             )
             for bits in (8, 5, 4)
         }
