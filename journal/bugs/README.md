@@ -617,6 +617,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [correction-streams-wrong-answer](correction-streams-wrong-answer.md): The correction of a failed audit streamed a wrong answer
 - [default-audit-streams-wrong-tokens](default-audit-streams-wrong-tokens.md): The default audit flags a wrong answer only after it was streamed
 - [faulty-peer-fails-corrections](faulty-peer-fails-corrections.md): The corrections of a peer's wrong answer went back to that peer
+- [late-audits-purge-repeatedly](late-audits-purge-repeatedly.md): Each late audit purged the correct coordinators again
 - [late-delivery-hides-failed-audit](late-delivery-hides-failed-audit.md): Closing a keep-alive connection marked a failed audit as read
 - [manual-replacement-blames-new-host](manual-replacement-blames-new-host.md): A manually replaced coordinator was blamed for its predecessor's answer
 - [miscomputed-block-evidence-fails](miscomputed-block-evidence-fails.md): Evidence about a miscomputed block failed its offline check
@@ -624,7 +625,9 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [partial-frame-excludes-honest-device](partial-frame-excludes-honest-device.md): A bit flip in a partly received frame could exclude an honest device
 - [quarantine-leaves-wrong-system-prompt](quarantine-leaves-wrong-system-prompt.md): A wrong system prompt from a quarantine survived the release
 - [recomputed-continuation-passes-audit](recomputed-continuation-passes-audit.md): A continued answer passed its audit although the client had other tokens
+- [repeated-continuation-passes-audit](repeated-continuation-passes-audit.md): A client resumed at a copy of its answer that had other tokens
 - [replaced-board-blocks-blame-successor](replaced-board-blocks-blame-successor.md): A replaced coordinator's wrong blocks got its successor blamed
+- [smaller-station-continuation-refused](smaller-station-continuation-refused.md): Only some coordinators accepted a continuation from a smaller station
 - [starting-coordinator-trusts-quarantine](starting-coordinator-trusts-quarantine.md): A starting coordinator took cache data from one in quarantine
 - [tokenizer-has-no-memory-check](tokenizer-has-no-memory-check.md): The tokenizer and the chat template had no memory check
 - [verify-accepts-edited-export](verify-accepts-edited-export.md): `codedlm verify` accepted an export with an edited seed, length or error
@@ -672,6 +675,34 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [scores-reply-exceeds-frame-limit](scores-reply-exceeds-frame-limit.md): An honest reply of scores exceeded the frame limit
 - [shard-writes-block-witness](shard-writes-block-witness.md): Witness records waited behind all shard writes
 - [small-boards-prevent-reencoding](small-boards-prevent-reencoding.md): Boards too small for their shards prevented a re-encoding
+
+## Background work held what a question needed
+
+- [batch-refuses-own-questions](batch-refuses-own-questions.md): A running batch got all questions of its user refused
+- [broken-link-keeps-flex-running](broken-link-keeps-flex-running.md): Background requests did not pause across a broken link
+- [continued-flex-runs-in-foreground](continued-flex-runs-in-foreground.md): A flex request ran in the foreground after a continuation
+- [hosted-batch-refuses-question](hosted-batch-refuses-question.md): Batch lines at a peer got a paused station's question refused
+- [hosted-batch-stops-audits](hosted-batch-stops-audits.md): One station's batch stopped its peer's audits
+- [interrupted-upload-blocks-retry](interrupted-upload-blocks-retry.md): An interrupted upload made its own retry fail with 429
+- [large-results-stall-batch](large-results-stall-batch.md): A batch with large responses stopped for a day
+- [paused-background-blocks-questions](paused-background-blocks-questions.md): The blocks of a paused background request got questions refused
+- [repeated-batch-creation-gives-404](repeated-batch-creation-gives-404.md): A repeated batch creation got 404 once its input was deleted
+- [short-question-starves-at-paused-station](short-question-starves-at-paused-station.md): Later requests overtook a short question at a paused station
+
+## Commands reported the wrong result, or waited for the wrong thing
+
+- [clock-reset-hides-latest-action](clock-reset-hides-latest-action.md): After a boot in 1970, the newest automatic action was listed as the oldest
+- [former-reencoding-overrides-update](former-reencoding-overrides-update.md): An old re-encoding overrode a later change of k
+- [lagging-clock-blocks-recovery](lagging-clock-blocks-recovery.md): A lagging clock made a second recovery from two broken coordinators fail
+- [long-answer-rolls-back-update](long-answer-rolls-back-update.md): An answer that outlasts the timeout rolls back a valid update
+- [model-undo-hangs-in-drained-station](model-undo-hangs-in-drained-station.md): In a drained station, a model change cannot be undone while a request waits
+- [old-card-keeps-former-address](old-card-keeps-former-address.md): A voter's card from before its address change was never repaired
+- [resume-leaves-coordinator-drained](resume-leaves-coordinator-drained.md): `resume` was silent about a coordinator that stayed drained
+- [returning-coordinator-keeps-address](returning-coordinator-keeps-address.md): A replaced coordinator's board keeps a static address
+- [root-expiry-unreported](root-expiry-unreported.md): `cooperative renew` and the health ignored the expiry of the root
+- [storeless-update-has-no-rollout](storeless-update-has-no-rollout.md): An update without the store reaches the store without its rollout
+- [stuck-node-fails-model-installation](stuck-node-fails-model-installation.md): `model install` waits for a node that cannot take the model
+- [unheard-board-prevents-rollback](unheard-board-prevents-rollback.md): A coordinator that hears no device's board prevents a rollback
 
 ## Tests that were wrong
 
