@@ -253,7 +253,8 @@ TEST_F(SimulatorTest, KnownIssueFirstRecomputationsDelayThePauseOfTheStation) {
 TEST_F(SimulatorTest, QuarantineDoesNotHideThePauseOfTheStation) { RunEventOrders(40'460'001'982); }
 
 TEST_F(SimulatorTest, RemediationLosesNothingUnderAnyOtherFault) {
-  std::vector<uint64_t> seeds(kSeedsPerProfile);
+  // Only about one seed in ten has a probation.
+  std::vector<uint64_t> seeds(std::max<uint64_t>(kSeedsPerProfile, 60));
   std::iota(seeds.begin(), seeds.end(), kFirstAttritionSeed);
   RunSeeds(seeds, {"re-encodings", "probations", "device takeovers", "wrong shares", "demotions",
                    "merged rounds"});
