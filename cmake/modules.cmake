@@ -138,19 +138,31 @@ function(codedlm_check_headers)
   add_dependencies(all_headers protobuf_sources)
 endfunction()
 
-# Makes CTest run the test program `name` as `shard_count` processes, which share its cases.
+# codedlm_shard_test(<name> <shard count> [COMMAND <argument>...] [ENVIRONMENT <variable>...])
+#
+# Makes CTest run a test program as <shard count> processes, which share its cases. With COMMAND,
+# this adds the test <name>; otherwise it splits the module's test of that name.
 function(codedlm_shard_test name shard_count)
   if(NOT CODEDLM_BUILD_TESTS)
     return()
   endif()
-  set(environment "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX")
-  set_tests_properties(${name} PROPERTIES ENVIRONMENT "${environment}=0")
+  cmake_parse_arguments(PARSE_ARGV 2 test "" "" "COMMAND;ENVIRONMENT")
+  if(test_COMMAND)
+    add_test(NAME ${name} COMMAND ${test_COMMAND})
+  else()
+    set(test_COMMAND ${name})
+  endif()
+  list(APPEND test_ENVIRONMENT GTEST_TOTAL_SHARDS=${shard_count})
   math(EXPR last_shard "${shard_count} - 1")
-  foreach(shard RANGE 1 ${last_shard})
-    add_test(NAME ${name}_${shard} COMMAND ${name})
+  foreach(shard RANGE ${last_shard})
+    set(shard_name ${name})
+    if(shard GREATER 0)
+      set(shard_name ${name}_${shard})
+      add_test(NAME ${shard_name} COMMAND ${test_COMMAND})
+    endif()
     # ./test names a report directory, in which simultaneous shards would choose one file name.
-    set_tests_properties(${name}_${shard} PROPERTIES
-      ENVIRONMENT "${environment}=${shard}"
-      ENVIRONMENT_MODIFICATION "GTEST_OUTPUT=string_append:${name}_${shard}.xml")
+    set_tests_properties(${shard_name} PROPERTIES
+      ENVIRONMENT "${test_ENVIRONMENT};GTEST_SHARD_INDEX=${shard}"
+      ENVIRONMENT_MODIFICATION "GTEST_OUTPUT=string_append:${shard_name}.xml")
   endforeach()
 endfunction()

@@ -5,11 +5,8 @@ codedlm_add_module(engine
 
 codedlm_shard_test(engine_test 4)
 
-if(CODEDLM_BUILD_TESTS)
-  # Blocks differ between the arithmetic versions, and the run above has version 2.
-  add_test(NAME engine_test_version_1 COMMAND engine_test
-           --gtest_filter=*Cache*:*Resident*:*Damaged*:*Integrity*:*Sketch*:*Spreading*:*Reuse*:*Memory*)
-  set_tests_properties(engine_test_version_1 PROPERTIES
-    ENVIRONMENT CODEDLM_TEST_ARITHMETIC_VERSION_1=1
-    ENVIRONMENT_MODIFICATION GTEST_OUTPUT=string_append:engine_test_version_1.xml)
-endif()
+# Blocks differ between the arithmetic versions, and the run above has version 2.
+codedlm_shard_test(engine_test_version_1 4
+  COMMAND engine_test
+          --gtest_filter=*Cache*:*Resident*:*Damaged*:*Integrity*:*Sketch*:*Spreading*:*Reuse*:*Memory*
+  ENVIRONMENT CODEDLM_TEST_ARITHMETIC_VERSION_1=1)
