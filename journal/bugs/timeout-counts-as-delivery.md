@@ -8,5 +8,5 @@
 - **Rejected.** Counting a timeout as unread. Connection pools keep an idle socket, so a program that sends one request every few minutes would leave all its answers unread.
 - **Fix.** Only the client's next request or its TCP close confirms a delivery. At the timeout the server closes only its sending side, and waits up to an hour for that close.
 - **Cost.** Such a connection keeps its descriptor, without TLS state. It is idle, so a new connection replaces it at the limit.
-- **Limit.** A client that closes its sending side before it reads cannot be told from one that has read everything.
+- **Limit.** A client that closes its sending side [after the last byte](half-close-counts-as-delivery.md) and before it reads cannot be told from one that has read everything.
 - **Test.** `HttpServerTest.OnlyTheClientConfirmsADeliveryAfterTheServerHasEndedTheConnection`.

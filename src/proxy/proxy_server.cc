@@ -41,6 +41,14 @@ bool HasFreeAddressSpace() {
   return mapping != MAP_FAILED && munmap(mapping, kMinFreeBytes) == 0;
 }
 
+// A client's close can arrive together with the termination signal. It confirms a delivery only if
+// its handlers run before the server is destroyed. The limit applies while new requests arrive.
+void ProcessReceivedCloses(net::AsioEventLoop& loop, const net::HttpServer& server) {
+  constexpr size_t kMaxHandlersPerConnection = 64;
+  size_t handler_count = kMaxHandlersPerConnection * server.GetConnectionCount();
+  while (handler_count > 0 && loop.GetIoContext().poll_one() > 0) --handler_count;
+}
+
 class ProxyHandler final : public net::HttpHandler {
  public:
   ProxyHandler(EventLoop& loop, client::StationClient client, Duration retry_timeout)
@@ -168,6 +176,7 @@ Status RunProxy(client::StationClient client, const ProxyOptions& options) {
   loop.StopOnTerminationSignals();
   options.on_listening(net::FormatServerUrl({false, {options.endpoint.host, server->GetPort()}}));
   loop.RunLoop();
+  ProcessReceivedCloses(loop, *server);
   loop.JoinBackgroundThread();
   return {};
 }

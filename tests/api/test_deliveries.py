@@ -1,18 +1,23 @@
 """A finished request is unread, and so kept for its whole retention, until its user receives it."""
 
+import http.client
 import json
+import os
 import signal
 import socket
 from dataclasses import replace
+from urllib.parse import urlsplit
 
 import openai
 import pytest
 
-from api_support import call_api, make_request, resume_stream, start_proxy
+from api_support import call_api, make_request, resume_stream, start_proxy, start_proxy_process
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
 
 pytestmark = pytest.mark.xdist_group("deliveries")
+
+TCP_FIN_WAIT2 = 5
 
 
 def list_requests(replica):
@@ -81,6 +86,28 @@ def test_answer_that_only_the_proxy_has_received_is_unread(shared_station):
         read_id = proxy.fetch_json("/v1/completions", "POST", make_request())["id"]
     wait_until(lambda: not list_requests(replica)[read_id]["is_unread"], "the last one is read")
     assert sum(entry["is_unread"] for entry in list_requests(replica).values()) == 2
+
+
+def test_answer_that_was_read_before_the_proxy_got_sigterm_is_read(shared_station):
+    replica = create_user(shared_station, "dora")
+    with start_proxy_process(replica) as (proxy, base_url):
+        client = http.client.HTTPConnection(urlsplit(base_url).netloc)
+        headers = {"Authorization": f"Bearer {replica.api_key}"}
+        client.request("POST", "/v1/completions", json.dumps(make_request()), headers)
+        assert json.load(client.getresponse())["choices"][0]["finish_reason"] == "length"
+        # The proxy gets the client's close and the signal in one turn of its loop.
+        proxy.send_signal(signal.SIGSTOP)
+        os.waitpid(proxy.pid, os.WUNTRACED)
+        client.sock.shutdown(socket.SHUT_WR)
+        wait_until(
+            lambda: client.sock.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 1)[0] == TCP_FIN_WAIT2,
+            "the proxy's host has acknowledged the close",
+        )
+        client.close()
+        proxy.terminate()
+        proxy.send_signal(signal.SIGCONT)
+        proxy.wait()
+    wait_until_all_are_read(replica, 1)
 
 
 def test_abandoned_answer_is_unread_until_its_user_reads_or_deletes_it(shared_station):

@@ -81,13 +81,19 @@ def compute_reference_tokens(model, body):
 
 
 @contextmanager
-def start_proxy(replica, *arguments):
-    """Yields an SDK client that never retries by itself."""
+def start_proxy_process(replica, *arguments):
+    """Yields the process and its base URL."""
     command = [get_binary_path(), "proxy", "--url", replica.url, "--api-key", replica.api_key]
     with subprocess.Popen([*command, "--port=0", *arguments], stdout=subprocess.PIPE) as proxy:
         try:
-            base_url = proxy.stdout.readline().split()[-1].decode()
-            yield openai.OpenAI(base_url=base_url, api_key=replica.api_key, max_retries=0)
+            yield proxy, proxy.stdout.readline().split()[-1].decode()
         finally:
             proxy.terminate()
     assert proxy.returncode == 0
+
+
+@contextmanager
+def start_proxy(replica, *arguments):
+    """Yields an SDK client that never retries by itself."""
+    with start_proxy_process(replica, *arguments) as (_, base_url):
+        yield openai.OpenAI(base_url=base_url, api_key=replica.api_key, max_retries=0)

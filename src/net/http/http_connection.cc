@@ -422,6 +422,8 @@ void Connection::WriteQueuedBytes() {
     active_output_ = std::exchange(queued_output_, {});
     active_output_offset_ = 0;
   }
+  // A close that precedes these bytes, such as a half-close, does not show that they were read.
+  if (on_delivered_ && !active_output_.empty() && HasClientClosed()) on_delivered_ = nullptr;
   is_writing_ = true;
   if (state_ != State::kReading) SetTimeout(context_.limits.write_timeout);
   UseStream([&](auto& stream) {

@@ -6,6 +6,7 @@
 #include <array>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/write.hpp>
+#include <thread>
 
 #include "net/asio_event_loop.h"
 
@@ -281,6 +282,22 @@ TEST_F(HttpServerTest, OnlyAResponseThatTheClientHasReadIsDelivered) {
       RunUntil([&] { return server_->GetConnectionCount() == 0; });
       EXPECT_EQ(is_delivered, client == Client::kReads) << connection << static_cast<int>(client);
     }
+  }
+}
+
+TEST_F(HttpServerTest, HalfCloseBeforeTheResponseConfirmsNoDelivery) {
+  StartServer();
+  for (const std::string connection : {"keep-alive", "close"}) {
+    handler_.held_responders.clear();
+    Socket socket = SendBytes("GET /held HTTP/1.1\r\nConnection: " + connection + "\r\n\r\n");
+    HttpResponder& responder = AwaitHeldRequest();
+    bool is_delivered = false;
+    responder.SetDeliveryCallback([&] { is_delivered = true; });
+    socket.shutdown(Socket::shutdown_send);
+    while (responder.IsClientWaiting()) std::this_thread::yield();
+    responder.SendResponse({.body = "abc"});
+    RunUntil([&] { return server_->GetConnectionCount() == 0; });
+    EXPECT_FALSE(is_delivered) << connection;
   }
 }
 
