@@ -10,4 +10,5 @@
 - **Cost.** A lost change of the configuration returns with the key, without `station update`.
 - **Test.** `test_only_the_directory_accepts_a_loss_and_a_lost_key_change_is_restored` in `tests/boards/test_administrator_key.py`.
 
-The first version compared only the spec's key, and so revived the key of a removed `api_key_file`, as an independent tester (a model) showed. A retired key that the copy lacks now counts too.
+The first version compared only the spec's key, and so revived the key of a removed `api_key_file`, as an independent tester (a model) showed. A retired key that the copy lacks now counts too,
+which `test_accepted_loss_does_not_restore_the_key_of_a_removed_api_key_file` checks.

@@ -6,6 +6,6 @@
 - **Cause.** The administrator's key was checked once, against a mirror of up to 2.5 s ago. The command then waited for the store and did not check it again.
 - **Fix.** Every call but the diagnostic ones waits for a current mirror before its key is checked. A command checks its key each time that it is planned, and
   its transaction requires the spec's revision from that check.
-- **Cost.** A call with the administrator's key needs one read of the store more, as users' calls always did. The administrator's submissions, files and batches
-  have only the check before the write, so one that arrived before a key change can be committed after it.
+- **Cost.** A call with the administrator's key needs one read of the store more, as users' calls always did. Submissions, files and batches
+  got [the same check](replaced-key-commits-submission.md) later.
 - **Test.** `CommandTest.KeyChangeFencesACommandOfTheReplacedKeyInAStalledStore` and `ApiHandlerTest.NoKeyReadsAUsersDataUnlessTheMirrorIsCurrent`.

@@ -313,7 +313,8 @@ class WholeAnswerCall final : public SlicedWriter {
   ~WholeAnswerCall() override {
     if (is_answered_ || !request_->spec.is_bound_to_connection) return;
     // If this fails, the assigner cancels the request once it has been unread for long enough.
-    context_.log.CancelRequest(request_->id, [](const Result<coordinator::SharedRequest>&) {});
+    context_.log.CancelRequest(request_->id, /*check_key=*/{},
+                               [](const Result<coordinator::SharedRequest>&) {});
   }
 
  private:

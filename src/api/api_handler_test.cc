@@ -24,14 +24,16 @@ using ::testing::Return;
 
 class MockRequestLog : public coordinator::RequestLog {
  public:
-  MOCK_METHOD(void, SubmitRequest, (coordinator::RequestSpec, std::string, RequestCallback),
+  MOCK_METHOD(void, SubmitRequest,
+              (coordinator::RequestSpec, std::string, coordinator::KeyCheck, RequestCallback),
               (override));
   MOCK_METHOD(void, GetRequest, (std::string, RequestCallback), (override));
   MOCK_METHOD(void, GetKeyedRequest,
               (const coordinator::RequestSpec&, const std::string&, RequestCallback), (override));
   MOCK_METHOD(void, RecordDelivery, (const std::string&), (override));
   MOCK_METHOD(void, RecordAnswerDelivery, (const std::string&), (override));
-  MOCK_METHOD(void, CancelRequest, (std::string, RequestCallback), (override));
+  MOCK_METHOD(void, CancelRequest, (std::string, coordinator::KeyCheck, RequestCallback),
+              (override));
   MOCK_METHOD(coordinator::Subscription, SubscribeToRequest, (std::string, UpdateListener),
               (override));
   MOCK_METHOD(std::vector<coordinator::ListedRequest>, ListRequests, (), (const, override));
@@ -163,12 +165,14 @@ class ApiHandlerTest : public ::testing::Test {
       {.codec = *text::TextCodec::Load({}, 512, 100), .check_memory_fit = CheckMemoryFit}};
   WorkerPool worker_{loop_, 0};
   Status witness_status_;
-  ApiHandler handler_{loop_,
-                      worker_,
-                      log_,
-                      {.models = &models_,
-                       .is_administrator_key = [](std::string_view key) { return key == "secret"; },
-                       .check_store_witnesses = [this](uint32_t) { return witness_status_; }}};
+  std::string administrator_key_ = "secret";
+  ApiHandler handler_{
+      loop_,
+      worker_,
+      log_,
+      {.models = &models_,
+       .is_administrator_key = [this](std::string_view key) { return key == administrator_key_; },
+       .check_store_witnesses = [this](uint32_t) { return witness_status_; }}};
   std::shared_ptr<coordinator::RequestRecord> record_ =
       std::make_shared<coordinator::RequestRecord>(
           coordinator::RequestRecord{.id = "id", .state = coordinator::RequestState::kRunning});
@@ -203,7 +207,7 @@ TEST_F(ApiHandlerTest, LogprobsAreFormattedOnlyAsFastAsTheClientReads) {
   for (int32_t index = 0; index < 200; ++index) {
     record_->logprobs.insert(record_->logprobs.end(), {{'a', -index}, {'b', -1}, {'c', -2}});
   }
-  ON_CALL(log_, SubmitRequest).WillByDefault([this](auto, auto, auto on_done) {
+  ON_CALL(log_, SubmitRequest).WillByDefault([this](auto, auto, auto, auto on_done) {
     on_done(coordinator::SharedRequest(record_));
   });
   for (const bool is_streamed : {false, true}) {
@@ -373,7 +377,7 @@ TEST_F(ApiHandlerTest, RequestThatCanNeverFitIsNotSubmitted) {
 
 TEST_F(ApiHandlerTest, LimitThatTheClientLeftOpenShrinksToTheMemory) {
   EXPECT_CALL(log_, SubmitRequest)
-      .WillOnce([](const coordinator::RequestSpec& spec, const auto&, const auto&) {
+      .WillOnce([](const coordinator::RequestSpec& spec, const auto&, const auto&, const auto&) {
         EXPECT_EQ(spec.parameters.max_token_count, 2);
       });
   SendRequest({"POST", "/v1/completions", {}, R"({"prompt":"a","max_tokens":-1})"});
@@ -384,7 +388,7 @@ TEST_F(ApiHandlerTest, MessagesRequestWaitsUntilNoCoordinatorHasVersion4) {
   models_.model = std::make_shared<coordinator::ServedModel>(coordinator::ServedModel{
       .codec = models_.model->codec, .check_memory_fit = [](uint32_t) { return Status(); }});
   EXPECT_CALL(log_, SubmitRequest)
-      .WillOnce([](const coordinator::RequestSpec& spec, const auto&, const auto&) {
+      .WillOnce([](const coordinator::RequestSpec& spec, const auto&, const auto&, const auto&) {
         EXPECT_EQ(spec.min_cluster_version, coordinator::kClusterVersion5);
       });
   SendRequest({"POST", "/v1/messages", {}, R"({"messages":[{"role":"user","content":"a"}]})"});
@@ -495,6 +499,38 @@ TEST_F(ApiHandlerTest, KeyIsCheckedAgainAfterARouteHasWaitedForTheStore) {
     client_ = std::make_shared<RecordingResponder>();
     EXPECT_EQ(SendRequest({.path = path}, GenerateUserKey()).status, 401) << path;
   }
+}
+
+TEST_F(ApiHandlerTest, AdministratorsWritesCheckTheKeyWhenTheyArePlanned) {
+  const coordinator::StationState state;
+  ON_CALL(log_, GetState).WillByDefault(::testing::ReturnRef(state));
+  std::vector<coordinator::KeyCheck> checks;
+  ON_CALL(log_, SubmitRequest).WillByDefault([&](auto, auto, auto check_key, auto) {
+    checks.push_back(check_key);
+  });
+  ON_CALL(log_, CancelRequest).WillByDefault([&](auto, auto check_key, auto) {
+    checks.push_back(check_key);
+  });
+  ON_CALL(log_, CommitUserChange).WillByDefault([&](auto, coordinator::Mutation mutation, auto) {
+    checks.emplace_back([&state, plan = std::move(mutation.plan)] {
+      store::Transaction transaction;
+      return plan(state, transaction).value_or(Status());
+    });
+  });
+  SendRequest({"POST", "/v1/completions", {}, R"({"prompt":"a","max_tokens":1})"});
+  SendRequest({"DELETE", "/v1/requests/id"});
+  SendRequest({"POST",
+               "/v1/files",
+               {{"content-type", "multipart/form-data; boundary=b"}},
+               "--b\r\nContent-Disposition: form-data; name=\"purpose\"\r\n\r\nbatch\r\n"
+               "--b\r\nContent-Disposition: form-data; name=\"file\"; filename=\"f\"\r\n\r\n"
+               R"({"custom_id":"1","method":"POST","url":"/v1/completions","body":{}})"
+               "\r\n--b--\r\n"});
+  scheduler_.RunFor(std::chrono::seconds(1));
+  ASSERT_EQ(checks.size(), 3) << client_->response.body;
+  for (const auto& check : checks) EXPECT_NE(check().GetCode(), StatusCode::kPermissionDenied);
+  administrator_key_ = "another key";
+  for (const auto& check : checks) EXPECT_EQ(check().GetCode(), StatusCode::kPermissionDenied);
 }
 
 TEST_F(ApiHandlerTest, OneUserCannotOccupyEveryConnection) {

@@ -81,7 +81,7 @@ class ContinuationRoute {
     SetMinClusterVersion(spec);
     if (RejectRevokedKey(context_, call)) return {};
     context_.log.SubmitRequest(
-        std::move(spec), "",
+        std::move(spec), "", call.check_key,
         guard_.WrapCallback([this, call,
                              offset](const Result<coordinator::SharedRequest>& request) {
           if (RejectRevokedKey(context_, call)) return;

@@ -53,7 +53,7 @@ Route MakeRecordRoute(ApiContext& context, std::string_view method, std::string_
 void CommitRecordChange(ApiContext& context, const RouteCall& call, coordinator::Mutation mutation,
                         std::function<Status()> on_committed) {
   context.log.CommitUserChange(
-      call.user, std::move(mutation),
+      call.user, coordinator::RequireValidKey(call.check_key, std::move(mutation)),
       context.guard.WrapCallback(
           [&context, call, on_committed = std::move(on_committed)](const Status& status) {
             if (RejectRevokedKey(context, call)) return;

@@ -239,7 +239,8 @@ class RequestRoutes {
   void CancelRequest(const RouteCall& call) {
     FindRequest(call, [this, call](const coordinator::SharedRequest& request) {
       context_.log.CancelRequest(
-          request->id, HandleErrors(call, [this, call](const coordinator::SharedRequest& finished) {
+          request->id, call.check_key,
+          HandleErrors(call, [this, call](const coordinator::SharedRequest& finished) {
             context_.log.RecordDelivery(finished->id);
             if (context_.options.models->FindModel(finished->model_digest))
               return SendState(call, finished);
@@ -357,7 +358,7 @@ class RequestRoutes {
     parsed->spec.prompt_model_digest = model.digest;
     context_.log.SubmitRequest(
         std::move(parsed->spec),
-        std::string(net::GetHeader(call.request.headers, "idempotency-key")),
+        std::string(net::GetHeader(call.request.headers, "idempotency-key")), call.check_key,
         guard_.WrapCallback([this, call, format, digest = model.digest](
                                 const Result<coordinator::SharedRequest>& request) {
           if (RejectRevokedKey(context_, call)) return;

@@ -55,7 +55,7 @@ class BatchRunnerTest : public coordinator::RequestLogTest {
                            {"padding", std::string(padding_size_, ' ')}}) +
                    "\r\n"});
     };
-    GetLog(id).SubmitRequest(MakeLineSpec(batch, Json::parse(body)["seed"]), key,
+    GetLog(id).SubmitRequest(MakeLineSpec(batch, Json::parse(body)["seed"]), key, {},
                              [=, this, weak = std::weak_ptr(subscription)](const auto& request) {
                                if (weak.expired()) return;
                                if (!request.IsOk()) return on_done({429});

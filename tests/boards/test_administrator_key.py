@@ -15,6 +15,7 @@ from load_tool.station import get_binary_path
 pytestmark = requires_root
 
 KEY_CHANGE = (*UPDATE, "--new-api-key")
+ACCEPT_LOSS_PATH = "/v1/store/accept-loss"
 
 
 def wait_for_start(board, start_count):
@@ -102,48 +103,71 @@ def sign_operator_token(network):
     return f"cdlm-operator-{signature.hex()}"
 
 
+def lose_writes(network, board, write, client_before_write=None):
+    """Returns the revision of the loss."""
+    board.switch_off()
+    card = shutil.copytree(board.directory, network.directory / "card")
+    board.switch_on()
+    network.wait_for_states(client=client_before_write)
+    witness_file = network.boards[-1].directory / "data/device/witness"
+    write()
+    record = witness_file.read_bytes()
+    network.check_answer()
+    wait_until(lambda: witness_file.read_bytes() != record, "the device has a later record")
+    board.switch_off()
+    shutil.rmtree(board.directory)
+    card.rename(board.directory)
+    board.switch_on()
+
+    def fetch_loss():
+        with suppress(*CONNECTION_ERRORS):
+            client = network.connect_client(key=sign_operator_token(network))
+            is_reported = "was confirmed" in client.fetch_text("/v1/status")
+            return is_reported and client.fetch_json(f"{ACCEPT_LOSS_PATH}/revision")
+
+    return wait_until(fetch_loss, "the coordinator reports a loss")["revision"]
+
+
 def test_only_the_directory_accepts_a_loss_and_a_lost_key_change_is_restored(network):
     [board] = network.set_up_minimal_station(1)
     previous_key = network.read_api_key()
-    path = "/v1/store/accept-loss"
 
-    def lose_writes(write):
-        """Returns the revision of the loss."""
-        board.switch_off()
-        card = shutil.copytree(board.directory, network.directory / "card")
-        board.switch_on()
-        network.wait_for_states()
-        witness_file = network.boards[-1].directory / "data/device/witness"
-        write()
-        record = witness_file.read_bytes()
-        network.check_answer()
-        wait_until(lambda: witness_file.read_bytes() != record, "the device has a later record")
-        board.switch_off()
-        shutil.rmtree(board.directory)
-        card.rename(board.directory)
-        board.switch_on()
-
-        def fetch_loss():
-            with suppress(*CONNECTION_ERRORS):
-                client = network.connect_client(key=sign_operator_token(network))
-                is_reported = "was confirmed" in client.fetch_text("/v1/status")
-                return is_reported and client.fetch_json(f"{path}/revision")
-
-        return wait_until(fetch_loss, "the coordinator reports a loss")["revision"]
-
-    first_revision = lose_writes(lambda: network.run_on_station(*KEY_CHANGE))
+    first_revision = lose_writes(network, board, lambda: network.run_on_station(*KEY_CHANGE))
     with pytest.raises(HttpStatusError, match=r"HTTP 401.*with --directory"):
-        network.connect_client(key=previous_key).fetch_json(path, "POST")
+        network.connect_client(key=previous_key).fetch_json(ACCEPT_LOSS_PATH, "POST")
     assert "The store runs again" in network.run_on_station("store", "accept-loss")
     network.check_key_is_refused(previous_key, 0)
     network.run_on_station("key", "create", "ana")
 
-    second_revision = lose_writes(lambda: network.run_on_station("key", "revoke", "ana"))
+    second_revision = lose_writes(
+        network, board, lambda: network.run_on_station("key", "revoke", "ana")
+    )
     client = network.connect_client(key=sign_operator_token(network))
     headers = {"X-Expected-Revision": str(first_revision)}
-    with client.send_request("POST", path, headers=headers) as late_response:
+    with client.send_request("POST", ACCEPT_LOSS_PATH, headers=headers) as late_response:
         assert late_response.status == 409
-    assert client.fetch_json(f"{path}/revision")["revision"] == second_revision
+    assert client.fetch_json(f"{ACCEPT_LOSS_PATH}/revision")["revision"] == second_revision
+
+
+def test_accepted_loss_does_not_restore_the_key_of_a_removed_api_key_file(network):
+    [board] = network.set_up_minimal_station(1)
+    file_key = "sk-" + "1" * 32
+    key_file = network.directory / "file-key"
+    key_file.write_text(file_key)
+    option = f"api_key_file = '{key_file}'"
+    network.add_option("coordinator", option)
+    network.run_on_station(*UPDATE, "--all-at-once")
+    client = network.connect_client(key=file_key)
+
+    def remove_option():
+        network.edit_spec(option, "")
+        network.run_on_station(*UPDATE, "--all-at-once")
+        network.check_key_is_refused(file_key, 0)
+
+    lose_writes(network, board, remove_option, client)
+    assert "The store runs again" in network.run_on_station("store", "accept-loss")
+    network.check_key_is_refused(file_key, 0)
+    network.run_on_station("key", "list")
 
 
 def test_old_directory_gets_a_conflict_until_it_exports_the_spec(network):

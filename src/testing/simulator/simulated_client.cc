@@ -56,7 +56,7 @@ void SimulatedClient::SubmitRequest(uint32_t coordinator_id) {
   };
   station_.GetCoordinator(coordinator_id).PostCall([this, on_done](Api& api) {
     api.log.SubmitRequest(checker_.GetExpectedRequest(index_).spec, std::to_string(index_),
-                          on_done);
+                          /*check_key=*/{}, on_done);
   });
 }
 
@@ -143,14 +143,15 @@ void SimulatedClient::CancelRequest() {
   const auto id =
       static_cast<uint32_t>(scheduler_.GetRandom().DrawBelow(kSimulatedCoordinatorCount));
   station_.GetCoordinator(id).PostCall([this](Api& api) {
-    api.log.CancelRequest(request_id_, [this](Result<coordinator::SharedRequest> result) {
-      if (!result.IsOk()) return checker_.CheckError(index_, result.GetStatus());
-      checker_.CheckRecord(index_, **result);
-      if (!(*result)->IsFinished()) {
-        checker_.ReportViolation(
-            "P3", fmt::format("request {} continues after its cancellation", index_));
-      }
-    });
+    api.log.CancelRequest(
+        request_id_, /*check_key=*/{}, [this](Result<coordinator::SharedRequest> result) {
+          if (!result.IsOk()) return checker_.CheckError(index_, result.GetStatus());
+          checker_.CheckRecord(index_, **result);
+          if (!(*result)->IsFinished()) {
+            checker_.ReportViolation(
+                "P3", fmt::format("request {} continues after its cancellation", index_));
+          }
+        });
   });
 }
 

@@ -232,7 +232,7 @@ TEST_F(AuditorTest, CancelledAnswerIsAuditedUnlessItIsEmpty) {
   const auto cancel_after = [&](double seconds) {
     const std::string id = SubmitRequest(0, MakeSpec(1000));
     RunFor(seconds);
-    GetLog(0).CancelRequest(id, [](const auto&) {});
+    GetLog(0).CancelRequest(id, {}, [](const auto&) {});
     return AwaitAudit(id).GetAuditState();
   };
   EXPECT_EQ(cancel_after(1), AuditState::kPassed);
@@ -271,7 +271,7 @@ TEST_F(AuditorTest, WithheldAnswerCanBeCancelledAndIsRefusedWithoutAuditors) {
   RunFor(5);
   EXPECT_EQ(ReadRecord(cancelled_id).state, RequestState::kRunning);
   const auto cancelled = AwaitResult<Result<SharedRequest>>(
-      [&](auto on_done) { GetLog(1).CancelRequest(cancelled_id, on_done); });
+      [&](auto on_done) { GetLog(1).CancelRequest(cancelled_id, {}, on_done); });
   EXPECT_EQ((*cancelled)->state, RequestState::kCancelled);
   EXPECT_THAT((*cancelled)->answer, IsEmpty());
   ASSERT_TRUE(RunUntil([&] { return stream.outcome.has_value(); }));

@@ -230,7 +230,7 @@ TEST_P(OwnerCrashTest, CancellationEndsTheCrashes) {
   while (!crash_count) {
     for (uint32_t id = 0; id < replicas_.size(); ++id) {
       if (!replicas_[id]) continue;
-      GetLog(id).CancelRequest(fatal_requests_[0].id, [&](const Result<SharedRequest>& result) {
+      GetLog(id).CancelRequest(fatal_requests_[0].id, {}, [&](const Result<SharedRequest>& result) {
         if (result.IsOk() && !crash_count) crash_count = crashed_job_counts_.size();
       });
     }

@@ -296,8 +296,9 @@ class RequestLogTest : public ::testing::Test {
 
   PendingReply StartSubmission(uint32_t id, const RequestSpec& spec, const std::string& key = "") {
     auto reply = std::make_shared<std::optional<Result<SharedRequest>>>();
-    GetLog(id).SubmitRequest(
-        spec, key, [reply](Result<SharedRequest> result) { reply->emplace(std::move(result)); });
+    GetLog(id).SubmitRequest(spec, key, {}, [reply](Result<SharedRequest> result) {
+      reply->emplace(std::move(result));
+    });
     return reply;
   }
 

@@ -71,7 +71,7 @@ class ReplicatedRequestLog final : public RequestLog {
         subscriptions_(options_, loop, mirror_, peers_, progress_),
         timer_(loop, kHeartbeatInterval, [this] { RunTick(); }) {}
 
-  void SubmitRequest(RequestSpec spec, std::string idempotency_key,
+  void SubmitRequest(RequestSpec spec, std::string idempotency_key, KeyCheck check_key,
                      RequestCallback on_done) override {
     if (Status access = mirror_.CheckRecentAccess(); !access.IsOk()) {
       return PostResult(std::move(on_done), std::move(access));
@@ -100,7 +100,7 @@ class ReplicatedRequestLog final : public RequestLog {
         .model_digest = model_digest,
         .created_unix_seconds = continued ? continued->created_unix_seconds : GetUnixSeconds(),
         .audit = *audit});
-    Mutation submission = MakeSubmission(*request, id);
+    Mutation submission = RequireValidKey(std::move(check_key), MakeSubmission(*request, id));
     RequireSameApiKey(mirror_.GetState(), request->spec.user, submission);
     const Status admission = CheckAdmission(*request);
     if (admission.IsOk())
@@ -143,8 +143,8 @@ class ReplicatedRequestLog final : public RequestLog {
     });
   }
 
-  void CancelRequest(std::string id, RequestCallback on_done) override {
-    CommitUserMutation(MakeCancellation(id, /*reason=*/""),
+  void CancelRequest(std::string id, KeyCheck check_key, RequestCallback on_done) override {
+    CommitUserMutation(RequireValidKey(std::move(check_key), MakeCancellation(id, /*reason=*/"")),
                        MakeRequestReply(id, std::move(on_done)));
   }
 

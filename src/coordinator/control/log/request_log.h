@@ -69,7 +69,8 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
   // cluster version stays below spec.min_cluster_version for max_upgrade_wait, and with kNotFound
   // if the station no longer serves the prompt's model. Fails with kPermissionDenied if the key
   // that the mirror has for `spec.user` during this call is revoked or replaced before the commit.
-  virtual void SubmitRequest(RequestSpec spec, std::string idempotency_key,
+  // `check_key` applies as in RequireValidKey.
+  virtual void SubmitRequest(RequestSpec spec, std::string idempotency_key, KeyCheck check_key,
                              RequestCallback on_done) = 0;
   // Returns a state at least as recent as any that a replica exposed before the call, or kNotFound.
   // Counts as a read of the request, as a subscription does for as long as it lasts.
@@ -79,7 +80,7 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
   virtual void GetKeyedRequest(const RequestSpec& spec, const std::string& idempotency_key,
                                RequestCallback on_done) = 0;
   // Returns the finished request, whose state is not kCancelled if it had finished before.
-  virtual void CancelRequest(std::string id, RequestCallback on_done) = 0;
+  virtual void CancelRequest(std::string id, KeyCheck check_key, RequestCallback on_done) = 0;
   // Records that the user has received or discarded the outcome, so that the size limits may delete
   // the request before its retention period ends.
   virtual void RecordDelivery(const std::string& id) = 0;

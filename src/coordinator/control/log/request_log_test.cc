@@ -122,7 +122,7 @@ TEST_F(RequestLogTest, CutOffReplicaFailsItsWaitingCallsEarlyAndThenRecovers) {
   StartStation();
   IsolateReplica(1);
   std::vector<StatusCode> codes;
-  GetLog(1).SubmitRequest(MakeSpec(5), "", [&](const Result<SharedRequest>& request) {
+  GetLog(1).SubmitRequest(MakeSpec(5), "", {}, [&](const Result<SharedRequest>& request) {
     codes.push_back(request.GetStatus().GetCode());
   });
   GetLog(1).SynchronizeMirror([&](const Status& status) { codes.push_back(status.GetCode()); });
@@ -228,7 +228,7 @@ TEST_F(RequestLogTest, CancellationEndsTheAnswerAndKeepsAnEarlierOutcome) {
   StartStation();
   const auto cancel = [&](const std::string& id) {
     return AwaitResult<Result<SharedRequest>>(
-        [&](auto on_done) { GetLog(2).CancelRequest(id, on_done); });
+        [&](auto on_done) { GetLog(2).CancelRequest(id, {}, on_done); });
   };
   const std::string long_id = SubmitRequest(0, MakeSpec(1000));
   const std::string short_id = SubmitRequest(0, MakeSpec(3));

@@ -27,6 +27,20 @@ void AppendTransaction(const store::Transaction& addition, store::Transaction& t
 
 }  // namespace
 
+Mutation RequireValidKey(KeyCheck check_key, Mutation mutation) {
+  if (!check_key) return mutation;
+  mutation.plan = [check_key = std::move(check_key), plan = std::move(mutation.plan)](
+                      const StationState& state,
+                      store::Transaction& transaction) -> std::optional<Status> {
+    CODEDLM_RETURN_IF_ERROR(check_key());
+    std::optional<Status> status = plan(state, transaction);
+    if (!status)
+      transaction.conditions.push_back({kStationSpecKey, state.GetKeyRevision(kStationSpecKey)});
+    return status;
+  };
+  return mutation;
+}
+
 Mutation MakeCommandMutation(Command command, Mutation mutation) {
   mutation.plan = [command = std::move(command), plan = std::move(mutation.plan)](
                       const StationState& state,

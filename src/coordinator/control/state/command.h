@@ -8,6 +8,14 @@
 
 namespace codedlm::coordinator {
 
+// Returns an error if the mirror no longer shows the API key of a write's caller as valid. It is
+// null for a write of the station itself.
+using KeyCheck = std::function<Status()>;
+
+// Returns `mutation` with `check_key` before each plan. Its transactions require that the station's
+// spec, which has the administrator's key, is as the mirror had it at that check.
+Mutation RequireValidKey(KeyCheck check_key, Mutation mutation);
+
 // The identity and the precondition of an administrative write.
 struct Command {
   // Commands on one resource fence each other. It is stored in a key, so it must not be secret.
@@ -19,9 +27,8 @@ struct Command {
   std::optional<store::Revision> expected_revision;
   // Used without `expected_revision`: no transaction starts once it returns false.
   std::function<bool()> is_client_connected = [] { return true; };
-  // Returns an error if the mirror no longer shows the caller's key as the administrator's. The
-  // transaction requires that the station's spec, which has that key, is as the mirror had it.
-  std::function<Status()> check_key = [] { return Status(); };
+  // Applies as in RequireValidKey, unless the command is already committed.
+  KeyCheck check_key = [] { return Status(); };
 };
 
 // Returns `mutation` with a conditional write of the resource's CommandRecord in the same
