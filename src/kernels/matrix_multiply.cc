@@ -223,21 +223,21 @@ MatrixInput::~MatrixInput() = default;
 void MatrixInput::Assign(std::span<const int8_t> values, size_t column_count, ThreadPool* pool) {
   const size_t row_count = values.size() / column_count;
   CODEDLM_CHECK(values.size() == row_count * column_count);
-  packed_input_->Reset(row_count, column_count);
-  constexpr size_t kMinTaskInputSize = size_t{1} << 17;
-  SplitOverThreads(pool, row_count, values.size() / kMinTaskInputSize,
-                   [&](size_t begin, size_t end) {
-                     for (size_t row = begin; row < end; ++row) {
-                       packed_input_->StoreRow(row, &values[row * column_count]);
-                     }
-                   });
-  packed_input_->ClassifySteps();
+  std::vector<const int8_t*> rows(row_count);
+  for (size_t row = 0; row < row_count; ++row) rows[row] = &values[row * column_count];
+  AssignRows(rows, column_count, pool);
 }
 
-void MatrixInput::AssignRows(std::span<const int8_t* const> rows, size_t column_count) {
+void MatrixInput::AssignRows(std::span<const int8_t* const> rows, size_t column_count,
+                             ThreadPool* pool) {
   packed_input_->Reset(rows.size(), column_count);
-  for (size_t row = 0; row < rows.size(); ++row) packed_input_->StoreRow(row, rows[row]);
-  packed_input_->ClassifySteps();
+  constexpr size_t kMinTaskInputSize = size_t{1} << 17;
+  SplitOverThreads(pool, packed_input_->GetGroupCount(),
+                   rows.size() * column_count / kMinTaskInputSize, [&](size_t begin, size_t end) {
+                     for (size_t group = begin; group < end; ++group) {
+                       packed_input_->StoreGroup(group, rows);
+                     }
+                   });
 }
 
 size_t MatrixInput::GetRowCount() const { return packed_input_->GetRowCount(); }

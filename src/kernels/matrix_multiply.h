@@ -60,7 +60,8 @@ class MatrixInput {
   // Copies `values`, shaped [input row][column_count].
   void Assign(std::span<const int8_t> values, size_t column_count, ThreadPool* pool = nullptr);
   // Copies `column_count` values from each of `rows`.
-  void AssignRows(std::span<const int8_t* const> rows, size_t column_count);
+  void AssignRows(std::span<const int8_t* const> rows, size_t column_count,
+                  ThreadPool* pool = nullptr);
 
   size_t GetRowCount() const;
   size_t GetColumnCount() const;

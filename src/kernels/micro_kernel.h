@@ -190,6 +190,12 @@ inline void PrefetchLine(const void* address) {
   asm volatile("");  // g++ deletes a call whose only effect is a prefetch.
 }
 
+// The address is computed as an integer, because it may lie outside any object.
+inline void PrefetchForWriting(const void* base, size_t offset) {
+  __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(base) + offset), 1);
+  asm volatile("");
+}
+
 inline void PrefetchBytes(ByteView bytes) {
   for (size_t offset = 0; offset < bytes.size(); offset += kLineSize) PrefetchLine(&bytes[offset]);
 }

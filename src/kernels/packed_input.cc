@@ -4,9 +4,14 @@
 #include <cstring>
 
 #include "kernels/instruction_set.h"
+#include "kernels/simd.h"
 
 namespace codedlm::kernels::internal {
 namespace {
+
+// StoreGroup copies this many columns of each row in turn.
+constexpr size_t kChunkColumns = kLineSize;
+constexpr size_t kPrefetchDistance = 2048;
 
 const MicroKernelSet& GetMicroKernels() {
   switch (GetInstructionSet()) {
@@ -24,6 +29,15 @@ const MicroKernelSet& GetMicroKernels() {
     default:
       return GetScalarMicroKernels();
   }
+}
+
+StepVector LoadPaddedStep(const int8_t* values, size_t column, size_t column_count) {
+  if (column + kStepColumns <= column_count) [[likely]] {
+    return LoadUnaligned<StepVector>(values + column);
+  }
+  std::array<int8_t, kStepColumns> tail = {};
+  std::copy(values + std::min(column, column_count), values + column_count, tail.begin());
+  return std::bit_cast<StepVector>(tail);
 }
 
 }  // namespace
@@ -54,25 +68,47 @@ void PackedInput::Reset(size_t row_count, size_t column_count) {
 
 void PackedInput::StoreRow(size_t row, const int8_t* values) {
   GenerateRow(row, [values, column_count = column_count_](size_t column) {
-    if (column + kStepColumns <= column_count) [[likely]] {
-      StepVector step;
-      std::memcpy(&step, values + column, kStepColumns);
-      return step;
-    }
-    std::array<int8_t, kStepColumns> tail = {};
-    std::copy(values + std::min(column, column_count), values + column_count, tail.begin());
-    return std::bit_cast<StepVector>(tail);
+    return LoadPaddedStep(values, column, column_count);
   });
 }
 
-void PackedInput::ClassifySteps() {
-  if (kernels_->classify_steps == nullptr) return;
+// The destination is rarely in the cache. Row by row, each pass would miss on every few lines.
+void PackedInput::StoreGroup(size_t group_index, std::span<const int8_t* const> rows) {
+  const Group group = groups_[group_index];
+  rows = rows.subspan(group.first_row, group.row_count);
+  const size_t column_count = column_count_;
   const size_t step_count = padded_column_count_ / kStepColumns;
-  for (size_t index = 0; index < groups_.size(); ++index) {
-    kernels_->classify_steps(&values_[groups_[index].first_row * padded_column_count_],
-                             groups_[index].row_count,
-                             std::span(step_flags_).subspan(index * step_count, step_count));
+  const size_t step_size = rows.size() * kStepColumns;
+  int8_t* const steps = &values_[group.first_row * padded_column_count_];
+  std::array<StepSum, MicroKernelSet::kInputCountLimit> sums;
+  size_t column = 0;
+  for (; column + kChunkColumns <= column_count; column += kChunkColumns) {
+    int8_t* const chunk = steps + column * rows.size();
+    for (size_t row = 0; row < rows.size(); ++row) {
+      const int8_t* const values = rows[row] + column;
+      PrefetchForWriting(chunk, kPrefetchDistance + row * kChunkColumns);
+      StepSum sum = sums[row];
+      CODEDLM_UNROLL for (size_t index = 0; index < kChunkColumns / kStepColumns; ++index) {
+        const auto step = LoadUnaligned<StepVector>(values + index * kStepColumns);
+        StoreUnaligned(step, chunk + index * step_size + row * kStepColumns);
+        sum.AddStep(step);
+      }
+      sums[row] = sum;
+    }
   }
+  for (; column < step_count * kStepColumns; column += kStepColumns) {
+    for (size_t row = 0; row < rows.size(); ++row) {
+      const StepVector step = LoadPaddedStep(rows[row], column, column_count);
+      StoreUnaligned(step, steps + column * rows.size() + row * kStepColumns);
+      sums[row].AddStep(step);
+    }
+  }
+  for (size_t row = 0; row < rows.size(); ++row) {
+    sums_[group.first_row + row] = sums[row].GetTotal(step_count);
+  }
+  if (kernels_->classify_steps == nullptr) return;
+  kernels_->classify_steps(steps, rows.size(),
+                           std::span(step_flags_).subspan(group_index * step_count, step_count));
 }
 
 void PackedInput::MultiplyPanels(const Product& product, int32_t* output,

@@ -18,6 +18,32 @@ namespace codedlm::kernels::internal {
 
 using StepVector [[gnu::vector_size(kStepColumns)]] = int8_t;
 
+// Adds up the values of steps, each with one instruction: PSADBW if they are unsigned, or SADDLV.
+class StepSum {
+ public:
+  void AddStep(StepVector step) {
+#if defined(__x86_64__)
+    const auto biased = reinterpret_cast<__m128i>(step ^ -128);
+    sums_ += reinterpret_cast<SumVector>(_mm_sad_epu8(biased, _mm_setzero_si128()));
+#elif defined(__aarch64__)
+    sums_[0] += vaddlvq_s8(step);
+#endif
+  }
+  int32_t GetTotal(size_t step_count) const {
+    return static_cast<int32_t>(sums_[0] + sums_[1] - kStepBias * static_cast<int64_t>(step_count));
+  }
+
+ private:
+  using SumVector [[gnu::vector_size(16)]] = int64_t;
+#if defined(__x86_64__)
+  static constexpr int64_t kStepBias = 128 * kStepColumns;
+#else
+  static constexpr int64_t kStepBias = 0;
+#endif
+
+  SumVector sums_ = {};
+};
+
 // Rows of int8 input, arranged in groups for the micro-kernels of the current instruction set.
 // Internal to this module. Keeps its memory from one use to the next.
 class PackedInput {
@@ -29,9 +55,11 @@ class PackedInput {
   // As StoreRow, from make_step(first column), which returns a StepVector padded with zeros.
   void GenerateRow(size_t row, const auto& make_step);
 
-  // Optional, after the rows are stored. Lets some kernels skip work in steps with small values.
-  void ClassifySteps();
+  // Stores the rows of one group, given all `rows`. Faster than StoreRow for long rows, and lets
+  // some kernels skip work in steps with small values. Thread-safe for distinct groups.
+  void StoreGroup(size_t group_index, std::span<const int8_t* const> rows);
 
+  size_t GetGroupCount() const { return groups_.size(); }
   size_t GetRowCount() const { return sums_.size(); }
   size_t GetColumnCount() const { return column_count_; }
   // Returns whether MultiplyPanels reads its panels more than once.
@@ -89,20 +117,13 @@ void PackedInput::GenerateRow(size_t row, const auto& make_step) {
   const size_t column_count = padded_column_count_;
   int8_t* steps =
       values_.data() + group.first_row * column_count + (row - group.first_row) * kStepColumns;
-  // One instruction adds up 16 bytes: PSADBW if they are unsigned, or SADDLV.
-  using SumVector [[gnu::vector_size(16)]] = int64_t;
-  SumVector sums = {};
+  StepSum sum;
   for (size_t column = 0; column < column_count; column += kStepColumns) {
     const StepVector step = make_step(column);
     std::memcpy(steps + column * group.row_count, &step, sizeof(step));
-#if defined(__x86_64__)
-    const auto biased = reinterpret_cast<__m128i>(step ^ -128);
-    sums += reinterpret_cast<SumVector>(_mm_sad_epu8(biased, _mm_setzero_si128())) - 8 * 128;
-#elif defined(__aarch64__)
-    sums[0] += vaddlvq_s8(step);
-#endif
+    sum.AddStep(step);
   }
-  sums_[row] = static_cast<int32_t>(sums[0] + sums[1]);
+  sums_[row] = sum.GetTotal(column_count / kStepColumns);
 }
 
 }  // namespace codedlm::kernels::internal
