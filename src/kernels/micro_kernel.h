@@ -159,8 +159,6 @@ class BlockCursor {
   // misses at once, and a second one brings a line to the L1 cache shortly before its use.
   template <bool kIsStaged = false>
   void PrefetchLines(size_t word) const {
-    // This kernel does little more than read, so the hardware's own prefetching is faster.
-    if (kIsStaged && kBits == 8 && kInputCount == 1) return;
     const size_t line = word * kLineCount / kWordCount;
     if (word * kLineCount % kWordCount >= kLineCount || line * kPassCount >= kLineCount) return;
     for (size_t panel = 0; panel < kPanelCount; ++panel) {

@@ -161,6 +161,8 @@ struct Avx2Kernel {
   using Cursor = BlockCursor<kBits, kPanelCount, kInputCount>;
   static constexpr size_t kBlockSteps = Cursor::kWordCount / kStepWords;
   static constexpr StepFlags kContinuesRun = kBits == 8 ? kContinuesByteRun : kContinuesNarrowRun;
+  // Up to 14 input rows at 8 bits. With more, the second prefetch costs more than it gains.
+  static constexpr bool kIsMemoryBound = 4 * kInputCount <= size_t{7} * kBits;
 
   [[CODEDLM_TARGET_AVX2]] static Vector LoadHalf(const Cursor& cursor, size_t line, size_t half) {
     return _mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(cursor.GetLine(0, line)) + half);
@@ -235,7 +237,7 @@ struct Avx2Kernel {
       for (Cursor cursor(arguments, segment); cursor.IsValid(); cursor.AdvanceBlock()) {
         CODEDLM_UNROLL for (size_t step = 0; step < kBlockSteps; ++step) {
           CODEDLM_UNROLL for (size_t word = 0; word < kStepWords; ++word) {
-            cursor.PrefetchLines(step * kStepWords + word);
+            cursor.template PrefetchLines<kIsMemoryBound>(step * kStepWords + word);
           }
           const bool ends_run = (step + 1 == kBlockSteps && cursor.IsLastBlock()) ||
                                 (cursor.GetStepFlags(step + 1) & kContinuesRun) == 0;

@@ -78,7 +78,9 @@ struct Avx512Kernel {
     for (size_t segment = 0; segment < arguments.panels.segments.size(); ++segment) {
       for (Cursor cursor(arguments, segment); cursor.IsValid(); cursor.AdvanceBlock()) {
         CODEDLM_UNROLL for (size_t word = 0; word < Cursor::kWordCount; ++word) {
-          cursor.template PrefetchLines</*kIsStaged=*/true>(word);
+          // That kernel does little more than read, so the hardware's own prefetching is faster.
+          if (kBits != 8 || kInputCount != 1)
+            cursor.template PrefetchLines</*kIsStaged=*/true>(word);
           AddWord(cursor, word, banks[word % kBankCount]);
         }
       }
