@@ -14,6 +14,13 @@ constexpr Duration kReplyTimeout = std::chrono::seconds(5);
 constexpr size_t kPartsPerStationRequest = 1;
 constexpr size_t kPartsPerLocalRequest = 4;
 
+Manifest CopyAncestry(const Manifest& manifest) {
+  Manifest ancestry{.version = manifest.version};
+  *ancestry.content.mutable_ancestor_ids() = manifest.content.ancestor_ids();
+  ancestry.content.set_max_omitted_ancestor_id(manifest.content.max_omitted_ancestor_id());
+  return ancestry;
+}
+
 }  // namespace
 
 struct LibraryReplica::DiskState {
@@ -98,24 +105,42 @@ void LibraryReplica::ExchangeMessage(proto::LibraryMessage message,
             });
 }
 
-// One voter of any majority has each confirmed revision. A former revision is served during an
-// update only until another coordinator has indexed the later one.
+// A former revision is served during an update only until another coordinator has indexed the later
+// one.
 bool LibraryReplica::IsIndexCurrent() const {
   if (!snapshot_ || snapshot_->has_damaged_manifest ||
       (snapshot_->indexed_version.empty() && !snapshot_->version.empty())) {
     return false;
   }
-  uint32_t known_voter_count = own_id_ < voter_count_ ? 1 : 0;
   for (const Link& link : links_) {
     if (!link.IsLocal()) continue;
     for (const auto& [id, peer] : link.GetPeers()) {
       const bool is_index_behind = snapshot_->indexed_version != snapshot_->version &&
                                    peer.indexed_version > snapshot_->indexed_version;
       if (HasLaterRevision(peer) || is_index_behind) return false;
-      known_voter_count += id < voter_count_ && peer.version ? 1 : 0;
     }
   }
-  return known_voter_count > voter_count_ / 2;
+  return true;
+}
+
+// One voter of any majority has each confirmed revision, so a revision that descends from those of
+// a majority has every confirmed change.
+Status LibraryReplica::CheckVoterRevisions() const {
+  uint32_t ancestor_count = own_id_ < voter_count_ ? 1 : 0;
+  bool has_conflict = false;
+  for (const Link& link : links_) {
+    for (const auto& [id, peer] : link.GetPeers()) {
+      if (!link.IsLocal() || id >= voter_count_ || !peer.version) continue;
+      const bool is_ancestor = DescendsFrom(snapshot_->ancestry, {.version = *peer.version});
+      ancestor_count += is_ancestor ? 1 : 0;
+      has_conflict |= !is_ancestor;
+    }
+  }
+  if (ancestor_count > voter_count_ / 2) return {};
+  return {StatusCode::kUnavailable,
+          has_conflict ? "the coordinator's revision of the library conflicts with another "
+                         "coordinator's; run `codedlm library sync`"
+                       : "the coordinator is loading the library"};
 }
 
 Result<std::optional<PassageIndex>> LibraryReplica::GetIndex() const {
@@ -123,6 +148,7 @@ Result<std::optional<PassageIndex>> LibraryReplica::GetIndex() const {
     return MakeError(StatusCode::kUnavailable, "the coordinator is loading the library{}{}",
                      index_error_.IsOk() ? "" : ": ", index_error_.GetMessage());
   }
+  CODEDLM_RETURN_IF_ERROR(CheckVoterRevisions());
   return snapshot_->version.empty() ? std::nullopt : std::optional(index_);
 }
 
@@ -153,8 +179,10 @@ void LibraryReplica::RunOnDisk(std::function<void(DiskState&)> work, EventLoop::
                             work(*disk);
                             *snapshot = {disk->store->GetManifest().version,
                                          disk->store->HasMissingParts(),
-                                         disk->store->HasDamagedManifest(), disk->indexed_version,
-                                         disk->store->GetConflictingVersions()};
+                                         disk->store->HasDamagedManifest(),
+                                         disk->indexed_version,
+                                         disk->store->GetConflictingVersions(),
+                                         CopyAncestry(disk->store->GetManifest())};
                           },
                       .on_done = guard_.WrapCallback([this, snapshot, done = std::move(on_done)] {
                         snapshot_ = *snapshot;

@@ -38,7 +38,7 @@ class LibraryReplica {
                        std::function<void(Result<proto::LibraryMessage>)> on_done);
 
   // Returns nullopt if there is no library. Fails with kUnavailable unless the index is usable, and
-  // is known to be at least as recent as any confirmed revision that does not conflict.
+  // is known to be at least as recent as any confirmed revision, and to descend from it.
   Result<std::optional<PassageIndex>> GetIndex() const;
   // Whether another coordinator of this station reports an earlier revision, and none reports this
   // one or a later one.
@@ -57,6 +57,7 @@ class LibraryReplica {
     bool has_damaged_manifest = false;
     std::string indexed_version;  // Empty while the index is not usable.
     std::set<std::string> conflicting_versions;
+    Manifest ancestry;  // Has only the members of the installed manifest that DescendsFrom reads.
   };
 
   struct Peer {
@@ -71,6 +72,7 @@ class LibraryReplica {
   void RunOnDisk(std::function<void(DiskState&)> work, EventLoop::Task on_done);
   bool HasLaterRevision(const Peer& peer) const;
   bool IsIndexCurrent() const;
+  Status CheckVoterRevisions() const;
   void RunTick();
   void UpdateIndex(bool deletes_index);
   void SelectSource();

@@ -232,6 +232,20 @@ TEST_F(LibraryReplicaTest, ConflictingRevisionReplacesNothingUntilOneDescendsFro
   for (uint32_t id = 0; id < 2; ++id) EXPECT_TRUE(WaitForWord(id, "smut"));
 }
 
+TEST_F(LibraryReplicaTest, RevisionThatConflictsWithTheMajorityIsNotServed) {
+  is_one_station_ = true;
+  SignRevision("rust", 2);
+  LibraryStore backup(directories_[2].GetPath(), key);
+  SignRevision("blight", 0);
+  CopyRevision(store, 1);
+  std::vector<std::string> parts;
+  const auto document = EncodeDocument("a.txt", {"rust"}, parts);
+  ASSERT_TRUE(backup.SignRevision(*key, {document}, parts, 1000).IsOk());
+  for (uint32_t id = 0; id < 3; ++id) StartCoordinator(id);
+  for (uint32_t id = 0; id < 2; ++id) EXPECT_TRUE(WaitForWord(id, "blight"));
+  EXPECT_FALSE(WaitForWord(2, "rust"));
+}
+
 TEST_F(LibraryReplicaTest, PendingRevisionIsDiscardedWhenAConflictingOneIsInstalled) {
   LibraryStore backup(directories_[1].GetPath(), key);
   std::vector<std::string> parts;

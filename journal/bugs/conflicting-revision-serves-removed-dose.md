@@ -1,0 +1,8 @@
+# A coordinator with a conflicting library revision served a document whose removal was confirmed
+
+- **Found by.** A reader of the manual (a model) suspected it, and a unit test with three replicas showed it.
+- **How it showed.** Two voters confirmed a replacement. A change from a backup of the directory then reached only the third. With all three up, the third served the former document with status 200, without a time limit.
+- **Cause.** A coordinator served its index once it had heard any revisions of a majority. It ignored a later one that conflicted, and never examined an earlier one.
+- **Fix.** Only voters whose revision is its own or an ancestor count towards that majority. Otherwise it answers 503 and names `library sync`, and clients use another coordinator.
+- **Cost.** While a conflict lasts and one of the two agreeing voters is down, no coordinator searches. Stations that each have one of two conflicting revisions still serve their own, because each has confirmed only that one.
+- **Test.** `LibraryReplicaTest.RevisionThatConflictsWithTheMajorityIsNotServed`.
