@@ -4,5 +4,5 @@
 - **How it showed.** A faulty peer continued an answer and went dark, and the proxy resumed at the returned home station. 29 of 300 streamed tokens were wrong, the stream ended normally, and the home's copy passed its audit.
 - **Cause.** Only a continuation that creates a request is compared. A station that has the id resumes by `Last-Event-ID` alone.
 - **Fix.** The first update of a resumed stream has all tokens up to that event. The proxy, `ask` and the page compare it with their continuation, and end the answer with an error. The home's copy is right, so it still passes.
-- **Cost.** None. A station with `keep_prompts_local` sends no updates, so a resumption there is not compared, and neither is the token that ends an answer.
+- **Cost.** None. The token that ends an answer is not compared. A station with `keep_prompts_local` [sent no updates](kept-prompts-hide-continued-tokens.md) at first.
 - **Test.** `test_proxy_resumes_only_a_copy_that_has_its_tokens` and `test_page_resumes_only_a_copy_that_has_its_tokens`.

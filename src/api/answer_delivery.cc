@@ -86,8 +86,13 @@ class AnswerStream final : public SlicedWriter {
         keep_alive_timer_(context.loop, kKeepAlivePeriod / 4, [this] { WriteKeepAlive(); }),
         subscription_(context.log.SubscribeToRequest(
             request_->id, [this](const coordinator::RequestUpdate& update) { OnUpdate(update); })) {
-    if (context.options.continuation_signer && call.request.headers.contains(kContinuationHeader) &&
-        !request_->HasLegacyMask()) {
+    // The client of a continued answer already has its prompt in another station's ticket, and
+    // needs this station's tokens to compare them with any other copy.
+    const bool may_leave_station =
+        !context.options.config.keep_prompts_local ||
+        request_->spec.body_digest == ComputeContinuationDigest(request_->spec.user);
+    if (context.options.continuation_signer && may_leave_station &&
+        call.request.headers.contains(kContinuationHeader) && !request_->HasLegacyMask()) {
       continuation_.emplace(context.options.continuation_signer);
     }
   }

@@ -95,6 +95,10 @@ void ContinuationWriter::AddUpdate(const coordinator::RequestRecord& request,
   unsent_update->update(*update);
 }
 
+Digest ComputeContinuationDigest(const std::string& user) {
+  return Hasher().AddText("continuation by ").AddText(user).FinishDigest();
+}
+
 Result<Continuation> ParseContinuation(std::string_view body) {
   CODEDLM_ASSIGN_OR_RETURN(const Json object, ParseJsonObject(body));
   CODEDLM_ASSIGN_OR_RETURN(const std::string ticket_bytes, ReadBase64Member(object, "ticket"));

@@ -51,6 +51,9 @@ struct Continuation {
   coordinator::RequestSpec spec;
 };
 
+// Returns the body digest of each request that `user` submits as a continuation.
+Digest ComputeContinuationDigest(const std::string& user);
+
 // Parses the JSON object that results from a stream's updates.
 Result<Continuation> ParseContinuation(std::string_view body);
 

@@ -132,6 +132,11 @@ Status AskStation(client::StationClient& client, const AskOptions& options) {
     CODEDLM_ASSIGN_OR_RETURN(const Json request, client.FetchJson({.path = "/v1/requests/" + *id}));
     std::cout << FormatJson(request) << std::endl;
   }
+  if (passages.is_skipped) {
+    printer.PrintNotice(
+        "The model was given no passages: the station does not answer, and no peer station has a "
+        "library");
+  }
   if (!passages.terminal_text.empty()) {
     printer.PrintNotice("The model was given these passages of the library");
     std::cerr << passages.terminal_text;

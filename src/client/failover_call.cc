@@ -167,9 +167,10 @@ Status FailoverCall::StartStream(std::unique_ptr<net::HttpCall> call) {
   }
   stream_ = std::move(call);
   is_acknowledged_ = true;
+  const std::string id(net::GetHeader(stream_->GetResponse().headers, "x-request-id"));
+  if (is_known_at_peer_ && route_.GetPeer() == nullptr) options_.on_home_resuming(id);
   request_.method = "GET";
-  request_.path = fmt::format("/v1/requests/{}/stream",
-                              net::GetHeader(stream_->GetResponse().headers, "x-request-id"));
+  request_.path = fmt::format("/v1/requests/{}/stream", id);
   request_.body.clear();
   request_.body.shrink_to_fit();
   return {};

@@ -31,6 +31,8 @@ struct FailoverOptions {
   // Runs when a peer station has acknowledged or continued the request `id`.
   std::function<void(const PeerStation& peer, const std::string& id)> on_peer_serving =
       [](const PeerStation&, const std::string&) {};
+  // Runs when the client's own station resumes the request `id` after a peer has served it.
+  std::function<void(const std::string& id)> on_home_resuming = [](const std::string&) {};
 };
 
 // One blocking API call that moves to another coordinator when its own fails, and to a peer station

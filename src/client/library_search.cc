@@ -21,13 +21,18 @@ Result<Json> SearchStation(StationClient& client, const net::HttpRequest& reques
   return client.FetchJson(request);
 }
 
+// Returns null if the station is dark and the peers that answer have no library. Such a peer says
+// nothing about the library of a station that is only loading it.
 Result<Json> FetchPassages(StationClient& client, const net::HttpRequest& request) {
   Result<Json> response = SearchStation(client, request);
   if (response.GetStatus().GetCode() != StatusCode::kUnavailable) return response;
   for (const PeerStation& peer : client.SelectOwnPeers()) {
     StationClient peer_client = client;
     peer_client.SwitchToPeer(peer);
-    if (Result<Json> body = SearchStation(peer_client, request); body.IsOk()) return body;
+    Result<Json> body = SearchStation(peer_client, request);
+    if (!body.IsOk()) continue;
+    if (!body->empty()) return body;
+    if (client.IsStationDark()) response = Json();
   }
   return response;
 }
@@ -46,6 +51,8 @@ Result<LibraryPassages> SearchLibrary(StationClient& client, const std::string& 
           response.GetStatus().GetCode() == StatusCode::kResourceExhausted) &&
          std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(kSearchRetryDelay);
+    // The station may have gone dark since the last discovery.
+    if (!client.SelectOwnPeers().empty()) static_cast<void>(client.DiscoverStations());
     response = FetchPassages(client, request);
   }
   // Version 0.4.0 lacks the route.
@@ -58,7 +65,8 @@ Result<LibraryPassages> SearchLibrary(StationClient& client, const std::string& 
                         page.is_null() ? "" : ", page " + FormatJson(page),
                         boost::algorithm::replace_all_copy(GetText(passage, "text"), "\n", "\n  "));
   }
-  return LibraryPassages{GetText(*response, "prompt_prefix"), ReplaceControlCharacters(text)};
+  return LibraryPassages{GetText(*response, "prompt_prefix"), ReplaceControlCharacters(text),
+                         response->is_null()};
 }
 
 }  // namespace codedlm::client

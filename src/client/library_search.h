@@ -10,6 +10,7 @@ namespace codedlm::client {
 struct LibraryPassages {
   std::string prompt_prefix;  // Precedes the question in the user's message.
   std::string terminal_text;  // Each passage under its document and page.
+  bool is_skipped = false;    // The station is dark, and no peer that answers has a library.
 };
 
 // Searches the library of the client's station, or of a peer if that station is dark. Repeats that

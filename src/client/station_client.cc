@@ -304,6 +304,21 @@ Result<Json> StationClient::SendCoordinatorCommand(net::HttpRequest request) con
 Status StationClient::DiscoverCoordinators() {
   if (!discovers_urls_) return {};
   CODEDLM_ASSIGN_OR_RETURN(const Json status, FetchJson({.path = "/v1/status"}));
+  return SetDiscoveredUrls(status);
+}
+
+// The failure of the one coordinator that the user named does not show that the station is dark.
+Status StationClient::DiscoverThroughSavedUrls(const Status& first_url_error) {
+  CODEDLM_RETURN_IF_ERROR(SetDiscoveredUrls(LoadPeerList(GetPeerCacheFile(urls_[0], api_key_))));
+  if (urls_.size() == 1) return first_url_error;
+  StationClient others = *this;
+  others.urls_.erase(others.urls_.begin());
+  CODEDLM_ASSIGN_OR_RETURN(const Json status, others.FetchJson({.path = "/v1/status"}));
+  SelectCoordinator(others.GetCurrentUrl());
+  return SetDiscoveredUrls(status);
+}
+
+Status StationClient::SetDiscoveredUrls(const Json& status) {
   std::vector<net::ServerUrl> urls = {urls_[0]};
   for (const std::string& text : ListCoordinatorUrls(status)) {
     CODEDLM_ASSIGN_OR_RETURN(const net::ServerUrl url, net::ParseServerUrl(text));
@@ -319,6 +334,8 @@ Status StationClient::DiscoverCoordinators() {
 
 Status StationClient::DiscoverStations() {
   Status status = DiscoverCoordinators();
+  if (status.GetCode() == StatusCode::kUnavailable && urls_.size() == 1)
+    status = DiscoverThroughSavedUrls(status);
   UpdatePeers(status.IsOk() ? FetchJson({.path = "/v1/peers"}) : Result<Json>(status));
   return is_station_dark_ && !SelectOwnPeers().empty() ? Status() : status;
 }
@@ -328,7 +345,10 @@ void StationClient::UpdatePeers(const Result<Json>& body) {
   is_station_dark_ = body.GetStatus().GetCode() == StatusCode::kUnavailable;
   if (body.IsOk()) {
     peers_ = ParsePeerStations(*body, urls_[0]);
-    SavePeerList(cache_file, *body);
+    Json saved_body = *body;
+    for (const net::ServerUrl& url : urls_)
+      saved_body["coordinators"].push_back({{"url", net::FormatServerUrl(url)}});
+    SavePeerList(cache_file, saved_body);
   } else if (body.GetStatus().GetCode() == StatusCode::kPermissionDenied) {
     // With this key, the client would never learn that a peer has been removed.
     peers_.emplace();

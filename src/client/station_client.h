@@ -92,7 +92,9 @@ class StationClient {
   StationClient() = default;
   Status ReadStationDirectory(const std::filesystem::path& directory);
   Result<std::string> SignToken(const net::ServerUrl& url) const;
-  void UpdatePeers(const Result<Json>& body);  // Of GET /v1/peers.
+  Status DiscoverThroughSavedUrls(const Status& first_url_error);
+  Status SetDiscoveredUrls(const Json& status);  // Of GET /v1/status. Keeps the first URL.
+  void UpdatePeers(const Result<Json>& body);    // Of GET /v1/peers.
   Status SetUrls(const std::vector<std::string>& urls);
 
   std::vector<net::ServerUrl> urls_;

@@ -124,7 +124,6 @@ Status FleetNode::ExtendApiOptions(api::ApiOptions& options) {
   options.library = library_.get();
   options.registry = registry_.get();
   options.find_station_authority = std::bind_front(&FleetNode::FindAuthority, this);
-  if (options.config.keep_prompts_local) return {};
   const net::TlsCredentials& credentials = options.config.credentials;
   CODEDLM_ASSIGN_OR_RETURN(
       station::CertifiedKey key,

@@ -96,6 +96,10 @@ client::FailoverOptions ProxyExchange::MakeFailoverOptions(const net::HttpReques
             loop_.PostTask([callback = options_.on_peer_serving, name = peer.name, id] {
               callback(name, id);
             });
+          },
+      .on_home_resuming =
+          [this](const std::string& id) {
+            loop_.PostTask([callback = options_.on_peer_serving, id] { callback("", id); });
           }};
   // Every other call concerns the station itself.
   if (!waits_for_station && options_.peer_name.empty()) return options;

@@ -16,7 +16,8 @@ struct ExchangeOptions {
   std::string peer_name;
   // As StationClient::SelectPeers, from the latest discovery. Any thread may call it.
   std::function<std::vector<client::PeerStation>(std::string_view api_key)> select_peers;
-  // These two run on the loop. The first is as in FailoverOptions, with the peer's name.
+  // These two run on the loop. The first is as in FailoverOptions, with the peer's name, which is
+  // empty if the request has returned to the client's own station.
   std::function<void(const std::string& peer_name, const std::string& id)> on_peer_serving;
   // Gets the client as the call left it, and may destroy the exchange.
   std::function<void(const client::StationClient&)> on_finished;

@@ -125,7 +125,7 @@ class ProxyHandler final : public net::HttpHandler {
     if (!peer_names_.insert_or_assign(request_id, peer_name).second) return;
     moved_request_ids_.push_back(request_id);
     // Until the next discovery, new requests skip it.
-    if (!has_skipped_station) client_.MarkStationDark();
+    if (!has_skipped_station && !peer_name.empty()) client_.MarkStationDark();
     if (moved_request_ids_.size() <= kMaxMovedRequestCount) return;
     peer_names_.erase(moved_request_ids_.front());
     moved_request_ids_.pop_front();

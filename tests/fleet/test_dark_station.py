@@ -58,12 +58,12 @@ def cooperative(running_cooperative, tmp_path, monkeypatch):
     return *stations, key
 
 
-def read_continuation(replica, body, min_token_count):
+def read_continuation(replica, body, min_token_count, path="/v1/chat/completions"):
     """Returns the request's id, and its continuation once it has `min_token_count` tokens."""
     continuation = {"token_ids": []}
-    with replica.send_request(
-        "POST", "/v1/chat/completions", body | {"stream": True}, {"X-Continuation": "1"}
-    ) as response:
+    if path == "/v1/chat/completions":
+        body = body | {"stream": True}
+    with replica.send_request("POST", path, body, {"X-Continuation": "1"}) as response:
         for event in read_server_events(response):
             if (event.comment or "").startswith("continuation "):
                 update = json.loads(event.comment.removeprefix("continuation "))
@@ -248,6 +248,39 @@ def test_every_coordinator_continues_an_answer_of_a_smaller_station(tiny_model, 
             assert continue_answer(member, continuation, 0)[-1]["finish_reason"] == "length"
 
 
+def test_ask_stays_at_its_station_while_only_the_named_coordinator_is_down(
+    tiny_model, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    directory = tmp_path / "cooperative"
+    with (
+        start_cooperative(tiny_model, directory, {"east": ()}) as ([east], key),
+        start_station(tiny_model, directory / "stations/west", ONE_DEVICE) as west,
+    ):
+        run_cooperative_command(directory, "cooperative", "sync")
+        wait_for_peers([east, west])
+        members = [ApiClient(replica.url, key) for replica in west.replicas]
+
+        def wait_until_listed(member):
+            wait_until(
+                lambda: all(
+                    call_api(member, "GET", path).status == 200
+                    for path in ("/v1/requests", "/v1/peers")
+                ),
+                "the coordinator has the store, the key and its peers",
+            )
+
+        wait_until_listed(members[0])
+        command = ["ask", "--url", members[0].url, "--api-key", key, "--max-tokens=1", "Frost?"]
+        run_command(get_binary_path(), *command)
+        west.kill_nodes(west.coordinators[:1], with_store_members=True)
+        for member in members[1:]:
+            wait_until_listed(member)
+        run_command(get_binary_path(), *command)
+        assert connect_member(east, key).fetch_json("/v1/requests")["data"] == []
+        assert len(members[1].fetch_json("/v1/requests")["data"]) == 2
+
+
 def test_kept_prompts_and_removed_stations_have_no_continuation(tiny_model, tmp_path):
     directory = tmp_path / "cooperative"
     options_by_name = {"east": ("--coordinator-option", "keep_prompts_local=true"), "west": ()}
@@ -258,6 +291,10 @@ def test_kept_prompts_and_removed_stations_have_no_continuation(tiny_model, tmp_
         assert [peer["name"] for peer in west.fetch_json("/v1/peers")["peers"]] == ["east"]
         continuations = [read_continuation(west, BODY, 3)[1] for _ in range(2)]
         continue_answer(east, continuations[0], 0)
+        # The client needs east's tokens of west's answer, to compare them with west's own copy.
+        _, continuation = read_continuation(east, continuations[0], 119, "/v1/continuations")
+        assert continuation["computed_at"] == ["west", "east"]
+        assert len(continuation["token_ids"]) >= 119
         run_cooperative_command(directory, "cooperative", "remove", "west", "--yes")
         assert call_api(east, "POST", "/v1/continuations", continuations[1]).status == 403
 
