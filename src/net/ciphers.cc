@@ -40,17 +40,18 @@ AeadCipher::AeadCipher(AeadAlgorithm algorithm, ByteView key) : handle_(OpenAead
 }
 
 // OCB must know that the next call has all of the text.
-void AeadCipher::StartMessage(const AeadNonce& nonce, ByteView associated_data) {
-  CODEDLM_CHECK(gcry_cipher_setiv(handle_.get(), nonce.data(), nonce.size()) == 0 &&
-                gcry_cipher_authenticate(handle_.get(), associated_data.data(),
-                                         associated_data.size()) == 0 &&
-                gcry_cipher_final(handle_.get()) == 0);
+void AeadCipher::StartMessage(const AeadNonce& nonce,
+                              std::initializer_list<ByteView> associated_data) {
+  CODEDLM_CHECK(gcry_cipher_setiv(handle_.get(), nonce.data(), nonce.size()) == 0);
+  for (const ByteView part : associated_data)
+    CODEDLM_CHECK(gcry_cipher_authenticate(handle_.get(), part.data(), part.size()) == 0);
+  CODEDLM_CHECK(gcry_cipher_final(handle_.get()) == 0);
 }
 
 void AeadCipher::SealMessage(const AeadNonce& nonce, ByteView associated_data,
                              std::span<uint8_t> message) {
   CODEDLM_CHECK(message.size() >= kAeadTagBytes);
-  StartMessage(nonce, associated_data);
+  StartMessage(nonce, {associated_data});
   const size_t text_bytes = message.size() - kAeadTagBytes;
   CODEDLM_CHECK(gcry_cipher_encrypt(handle_.get(), message.data(), text_bytes, nullptr, 0) == 0 &&
                 gcry_cipher_gettag(handle_.get(), &message[text_bytes], kAeadTagBytes) == 0);
@@ -59,10 +60,23 @@ void AeadCipher::SealMessage(const AeadNonce& nonce, ByteView associated_data,
 bool AeadCipher::OpenMessage(const AeadNonce& nonce, ByteView associated_data,
                              std::span<uint8_t> message) {
   if (message.size() < kAeadTagBytes) return false;
-  StartMessage(nonce, associated_data);
+  StartMessage(nonce, {associated_data});
   const size_t text_bytes = message.size() - kAeadTagBytes;
   return gcry_cipher_decrypt(handle_.get(), message.data(), text_bytes, nullptr, 0) == 0 &&
          gcry_cipher_checktag(handle_.get(), &message[text_bytes], kAeadTagBytes) == 0;
+}
+
+AeadTag AeadCipher::ComputeTag(const AeadNonce& nonce, std::initializer_list<ByteView> parts) {
+  StartMessage(nonce, parts);
+  AeadTag tag;
+  CODEDLM_CHECK(gcry_cipher_gettag(handle_.get(), tag.data(), tag.size()) == 0);
+  return tag;
+}
+
+bool AeadCipher::VerifyTag(const AeadNonce& nonce, std::initializer_list<ByteView> parts,
+                           const AeadTag& tag) {
+  StartMessage(nonce, parts);
+  return gcry_cipher_checktag(handle_.get(), tag.data(), tag.size()) == 0;
 }
 
 CounterCipher::CounterCipher() : handle_(OpenCipher(GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_CTR)) {}

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <chrono>
+#include <initializer_list>
 #include <memory>
 #include <span>
 
@@ -20,6 +22,7 @@ namespace codedlm::net {
 enum class AeadAlgorithm { kAes128Gcm, kAes128Ocb, kChaCha20Poly1305 };
 
 inline constexpr size_t kAeadTagBytes = 16;
+using AeadTag = std::array<uint8_t, kAeadTagBytes>;
 using AeadNonce = std::array<uint8_t, 12>;
 
 constexpr size_t GetKeySize(AeadAlgorithm algorithm) {
@@ -41,9 +44,13 @@ class AeadCipher {
   // Returns false if `message` is not authentic. Its text must then be discarded.
   [[nodiscard]] bool OpenMessage(const AeadNonce& nonce, ByteView associated_data,
                                  std::span<uint8_t> message);
+  // GMAC, for kAes128Gcm only: `parts` are the associated data of an empty text.
+  AeadTag ComputeTag(const AeadNonce& nonce, std::initializer_list<ByteView> parts);
+  [[nodiscard]] bool VerifyTag(const AeadNonce& nonce, std::initializer_list<ByteView> parts,
+                               const AeadTag& tag);
 
  private:
-  void StartMessage(const AeadNonce& nonce, ByteView associated_data);
+  void StartMessage(const AeadNonce& nonce, std::initializer_list<ByteView> associated_data);
 
   std::unique_ptr<gcry_cipher_handle, GcryptDeleter> handle_;
 };
@@ -76,5 +83,18 @@ class StreamHasher {
  private:
   std::unique_ptr<gcry_md_handle, GcryptDeleter> handle_;
 };
+
+// Returns the shortest time of several calls of `operation`, with which a process chooses among
+// the algorithms.
+std::chrono::nanoseconds MeasureShortestTime(const auto& operation) {
+  constexpr int kRepetitionCount = 16;
+  auto shortest_time = std::chrono::nanoseconds::max();
+  for (int repetition = 0; repetition < kRepetitionCount; ++repetition) {
+    const auto start = std::chrono::steady_clock::now();
+    operation();
+    shortest_time = std::min(shortest_time, std::chrono::steady_clock::now() - start);
+  }
+  return shortest_time;
+}
 
 }  // namespace codedlm::net

@@ -22,16 +22,9 @@ constexpr std::string_view kGenerationInfix = "-generation-";
 
 // Returns the shortest of several times to encrypt one TLS record.
 std::chrono::nanoseconds TimeCipher(AeadAlgorithm algorithm) {
-  constexpr int kRepetitionCount = 16;
   std::array<uint8_t, SSL3_RT_MAX_PLAIN_LENGTH> record{};
   AeadCipher cipher(algorithm, std::span(record).first(GetKeySize(algorithm)));
-  auto shortest_time = std::chrono::nanoseconds::max();
-  for (int repetition = 0; repetition < kRepetitionCount; ++repetition) {
-    const auto start = std::chrono::steady_clock::now();
-    cipher.SealMessage({}, std::span(record).first(1), record);
-    shortest_time = std::min(shortest_time, std::chrono::steady_clock::now() - start);
-  }
-  return shortest_time;
+  return MeasureShortestTime([&] { cipher.SealMessage({}, std::span(record).first(1), record); });
 }
 
 // ChaCha20 wins without AES instructions, as on a Raspberry Pi 4.

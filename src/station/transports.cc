@@ -29,7 +29,8 @@ Result<std::unique_ptr<Transport>> ListenForDevices(net::AsioEventLoop& loop,
   options.limits.padding_header = net::MakePaddingHeader();
   CODEDLM_ASSIGN_OR_RETURN(auto connections, net::CreateTlsTransport(loop, std::move(options)));
   net::FanOutOptions fan_out{.uses_relays = config.use_relays,
-                             .uses_reply_datagrams = config.use_multicast || config.use_relays};
+                             .uses_reply_datagrams = config.use_multicast || config.use_relays,
+                             .tagged_recipient_limit = net::MeasureTaggedRecipientLimit()};
   if (config.use_multicast)
     fan_out.group = net::DrawMulticastGroup(config.GetOwnAddress().device_port);
   return net::AddMulticastSender(loop, std::move(connections), fan_out);

@@ -48,7 +48,7 @@ class TransportPath final : public MessagePath {
     owner_.transport = AddMulticastSender(
         owner_.loop, create_connections(owner_, network_.MakeCoordinatorOptions()),
         {DrawMulticastGroup(network_.GetCoordinatorEndpoint().port), /*uses_relays=*/true,
-         uses_reply_datagrams});
+         uses_reply_datagrams, MeasureTaggedRecipientLimit()});
     owner_.transport->SetHandler(owner_);
     for (uint32_t slot = 0; slot < kDeviceCount; ++slot) {
       Node& device = devices_[slot];

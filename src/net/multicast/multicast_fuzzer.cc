@@ -34,7 +34,9 @@ bool TamperWithDatagram(FuzzedDataProvider& input, testing::SimulatedGroup& grou
 
 void RunRequestScenario(FuzzedDataProvider input) {
   const auto seed = input.ConsumeIntegral<uint8_t>();
-  testing::SimulatedFanOut fan_out(seed, /*carries_multicast=*/seed % 2 == 0);
+  testing::SimulatedFanOut fan_out(seed, /*carries_multicast=*/seed % 2 == 0,
+                                   testing::kReceiverCount,
+                                   /*tag_limit=*/seed / 2 % 2 * kMaxTaggedRecipientCount);
   fan_out.group.delay.max += std::chrono::microseconds(input.ConsumeIntegral<uint8_t>() * 10);
   fan_out.group.filter = [&](uint32_t index, Bytes& datagram) {
     return TamperWithDatagram(input, fan_out.group, index, datagram);

@@ -20,14 +20,33 @@ struct Descriptor {
   uint32_t recipient_mask = 0;
 };
 
-constexpr size_t GetPreambleSize(size_t recipient_count) {
-  return sizeof(Descriptor) + recipient_count * RecipientCipher::kSealedBytes;
+// Each device receives the requests of this many owners.
+constexpr int kTypicalOwnerCount = 3;
+
+constexpr size_t GetEntryOffset(size_t rank) {
+  return sizeof(Descriptor) + rank * RecipientCipher::kSealedBytes;
+}
+
+constexpr size_t GetTagOffset(size_t recipient_count, size_t rank) {
+  return GetEntryOffset(recipient_count) + rank * kAeadTagBytes;
+}
+
+constexpr size_t GetPreambleSize(size_t recipient_count, bool has_tags) {
+  return GetTagOffset(recipient_count, has_tags ? recipient_count : 0);
+}
+
+// It differs from the nonce of every entry, whose key is the same.
+AeadNonce MakeTagNonce(uint64_t message_number) {
+  AeadNonce nonce = MakeMessageNonce(message_number);
+  nonce.back() = 1;
+  return nonce;
 }
 
 static_assert(std::has_unique_object_representations_v<DatagramHeader> &&
               std::has_unique_object_representations_v<Descriptor> &&
               std::has_unique_object_representations_v<RecipientCipher::Entry>);
-static_assert(GetPreambleSize(kMaxRecipientCount) <= kMaxBodyBytes);
+static_assert(GetPreambleSize(kMaxRecipientCount, /*has_tags=*/false) <= kMaxBodyBytes &&
+              GetPreambleSize(kMaxTaggedRecipientCount, /*has_tags=*/true) <= kMaxBodyBytes);
 static_assert(kMaxMulticastFrameBytes / kMaxBodyBytes + 2 <= UINT16_MAX);
 
 template <typename T>
@@ -49,6 +68,22 @@ Bytes AllocateDatagrams(uint32_t stream_id, uint64_t message_number, size_t tota
 }
 
 }  // namespace
+
+// For each request, an owner computes one digest and a device three, or an owner computes n tags
+// and a device three.
+uint32_t MeasureTaggedRecipientLimit() {
+  const Frame frame{{}, MakeSharedBytes(Bytes(12 << 10, 0))};
+  RecipientCipher cipher({});
+  StreamHasher hasher;
+  const auto tag_time = MeasureShortestTime([&] { cipher.ComputeTag(0, frame); });
+  const auto digest_time = MeasureShortestTime([&] {
+    hasher.StartStream();
+    hasher.AddBytes(*frame.payload);
+    hasher.FinishDigest();
+  });
+  const int64_t tag_count = (1 + kTypicalOwnerCount) * digest_time.count() / (tag_time.count() + 1);
+  return std::clamp<int64_t>(tag_count - kTypicalOwnerCount, 0, kMaxTaggedRecipientCount);
+}
 
 AeadNonce MakeMessageNonce(uint64_t message_number) {
   AeadNonce nonce{};
@@ -99,6 +134,16 @@ std::optional<RecipientCipher::Entry> RecipientCipher::OpenEntry(uint64_t messag
   return entry;
 }
 
+AeadTag RecipientCipher::ComputeTag(uint64_t message_number, const Frame& frame) {
+  return cipher_.ComputeTag(MakeTagNonce(message_number),
+                            {ViewPayload(frame), ViewBytes(frame.header)});
+}
+
+bool RecipientCipher::VerifyTag(uint64_t message_number, const Frame& frame, const AeadTag& tag) {
+  return cipher_.VerifyTag(MakeTagNonce(message_number),
+                           {ViewPayload(frame), ViewBytes(frame.header)}, tag);
+}
+
 MulticastKey MessageEncoder::DrawMessageKey() {
   if (unused_keys_.empty()) {
     unused_keys_.resize(kKeysPerDraw);
@@ -111,34 +156,38 @@ MulticastKey MessageEncoder::DrawMessageKey() {
 }
 
 Digest MessageEncoder::EncryptFrame(const Frame& frame, const MulticastKey& key, size_t body_offset,
-                                    Bytes& datagrams) {
+                                    FrameAuthentication authentication, Bytes& datagrams) {
+  const bool has_digest = authentication == FrameAuthentication::kDigest;
   cipher_.StartStream(key);
-  hasher_.StartStream();
+  if (has_digest) hasher_.StartStream();
   for (ByteView plaintext : {ViewBytes(frame.header), ViewPayload(frame)}) {
     while (!plaintext.empty()) {
       const size_t index = body_offset / kMaxBodyBytes;
       const size_t size = std::min(plaintext.size(), (index + 1) * kMaxBodyBytes - body_offset);
       uint8_t* ciphertext = &datagrams[body_offset + (index + 1) * sizeof(DatagramHeader)];
       cipher_.TransformBytes(plaintext.first(size), ciphertext);
-      hasher_.AddBytes({ciphertext, size});
+      if (has_digest) hasher_.AddBytes({ciphertext, size});
       plaintext = plaintext.subspan(size);
       body_offset += size;
     }
   }
-  return hasher_.FinishDigest();
+  return has_digest ? hasher_.FinishDigest() : Digest{};
 }
 
 Bytes MessageEncoder::EncodeMessage(uint32_t stream_id, uint64_t message_number, const Frame& frame,
-                                    std::span<const Recipient> recipients) {
+                                    std::span<const Recipient> recipients,
+                                    FrameAuthentication authentication) {
+  const bool has_tags = authentication == FrameAuthentication::kTags;
   Descriptor descriptor{.header_bytes = static_cast<uint32_t>(frame.header.size()),
                         .payload_bytes = static_cast<uint32_t>(ViewPayload(frame).size())};
   for (const Recipient& recipient : recipients) descriptor.recipient_mask |= 1U << recipient.index;
-  const size_t preamble_bytes = GetPreambleSize(recipients.size());
+  const size_t preamble_bytes = GetPreambleSize(recipients.size(), has_tags);
+  CODEDLM_CHECK(preamble_bytes <= kMaxBodyBytes);
   Bytes datagrams =
       AllocateDatagrams(stream_id, message_number,
                         preamble_bytes + descriptor.header_bytes + descriptor.payload_bytes);
   const MulticastKey key = DrawMessageKey();
-  descriptor.digest = EncryptFrame(frame, key, preamble_bytes, datagrams);
+  descriptor.digest = EncryptFrame(frame, key, preamble_bytes, authentication, datagrams);
 
   const std::span<uint8_t> preamble(&datagrams[sizeof(DatagramHeader)], preamble_bytes);
   std::memcpy(preamble.data(), &descriptor, sizeof(descriptor));
@@ -146,7 +195,10 @@ Bytes MessageEncoder::EncodeMessage(uint32_t stream_id, uint64_t message_number,
     recipients[rank].cipher->SealEntry(
         message_number, ViewObject(descriptor),
         {recipients[rank].sequence, key, recipients[rank].forward_mask},
-        preamble.subspan(GetPreambleSize(rank), RecipientCipher::kSealedBytes));
+        preamble.subspan(GetEntryOffset(rank), RecipientCipher::kSealedBytes));
+    if (!has_tags) continue;
+    std::ranges::copy(recipients[rank].cipher->ComputeTag(message_number, frame),
+                      &preamble[GetTagOffset(recipients.size(), rank)]);
   }
   return datagrams;
 }
@@ -157,27 +209,36 @@ bool MessageAssembler::OpenMessage(const Datagram& first, uint32_t recipient_ind
   if (first.body.size() < sizeof(descriptor)) return false;
   std::memcpy(&descriptor, first.body.data(), sizeof(descriptor));
   const uint32_t own_bit = 1U << recipient_index;
-  const size_t preamble_bytes = GetPreambleSize(std::popcount(descriptor.recipient_mask));
+  const size_t recipient_count = std::popcount(descriptor.recipient_mask);
+  const bool has_tags = descriptor.digest == Digest{};
+  const size_t preamble_bytes = GetPreambleSize(recipient_count, has_tags);
   if ((descriptor.recipient_mask & own_bit) == 0 || first.body.size() < preamble_bytes) {
     return false;
   }
   const size_t rank = std::popcount(descriptor.recipient_mask & (own_bit - 1));
   const std::optional<RecipientCipher::Entry> entry =
       cipher.OpenEntry(first.header.message_number, ViewObject(descriptor),
-                       first.body.subspan(GetPreambleSize(rank), RecipientCipher::kSealedBytes));
+                       first.body.subspan(GetEntryOffset(rank), RecipientCipher::kSealedBytes));
   if (!entry ||
       size_t{descriptor.header_bytes} + descriptor.payload_bytes > kMaxMulticastFrameBytes) {
     return false;
   }
   sequence_ = entry->sequence;
   forward_mask_ = entry->forward_mask;
+  message_number_ = first.header.message_number;
   digest_ = descriptor.digest;
+  if (has_tags) {
+    std::copy_n(&first.body[GetTagOffset(recipient_count, rank)], kAeadTagBytes,
+                tag_.emplace().data());
+  } else {
+    tag_.reset();
+    hasher_.StartStream();
+  }
   preamble_bytes_ = preamble_bytes;
   total_bytes_ = preamble_bytes + descriptor.header_bytes + descriptor.payload_bytes;
   datagram_count_ = static_cast<uint32_t>(DivideRoundingUp(total_bytes_, kMaxBodyBytes));
   next_index_ = 0;
   early_bodies_.clear();
-  hasher_.StartStream();
   cipher_.StartStream(entry->message_key);
   header_.assign(descriptor.header_bytes, '\0');
   payload_ = Bytes(descriptor.payload_bytes);
@@ -206,7 +267,7 @@ bool MessageAssembler::AddDatagram(const Datagram& datagram) {
 
 void MessageAssembler::ProcessBody(ByteView body) {
   if (next_index_++ == 0) body = body.subspan(preamble_bytes_);
-  hasher_.AddBytes(body);
+  if (!tag_) hasher_.AddBytes(body);
   if (plaintext_offset_ < header_.size()) {
     const size_t size = std::min(body.size(), header_.size() - plaintext_offset_);
     cipher_.TransformBytes(body.first(size), &header_[plaintext_offset_]);
@@ -226,9 +287,11 @@ std::vector<uint32_t> MessageAssembler::ListMissingIndexes() const {
   return indexes;
 }
 
-std::optional<Frame> MessageAssembler::FinishFrame() {
-  if (hasher_.FinishDigest() != digest_) return std::nullopt;
-  return Frame{std::move(header_), MakeSharedBytes(std::move(payload_))};
+std::optional<Frame> MessageAssembler::FinishFrame(RecipientCipher& cipher) {
+  Frame frame{std::move(header_), MakeSharedBytes(std::move(payload_))};
+  const bool is_authentic =
+      tag_ ? cipher.VerifyTag(message_number_, frame, *tag_) : hasher_.FinishDigest() == digest_;
+  return is_authentic ? std::optional(std::move(frame)) : std::nullopt;
 }
 
 }  // namespace codedlm::net

@@ -89,6 +89,11 @@ bool MulticastReceiver::AcceptOffer(Peer& peer, const proto::MulticastOffer& off
   peer.stream_id = offer.stream_id();
   peer.recipient_index = offer.recipient_index();
   peer.is_probe_expected = true;
+  if (offer.can_send_tags()) {
+    proto::MulticastControl control;
+    control.set_accepts_tags(true);
+    SendControl(peer, control);
+  }
   // Leaving first makes the kernel report the membership again, in case a switch has dropped it.
   peer.group_socket.reset();
   if (offer.group_address() != 0) {
@@ -174,7 +179,7 @@ void MulticastReceiver::AssembleDatagram(Peer& peer, Datagram datagram) {
     QueueForForwarding(peer, datagram, assembler.GetForwardMask());
   }
   if (!assembler.IsComplete()) return;
-  std::optional<Frame> frame = assembler.FinishFrame();
+  std::optional<Frame> frame = assembler.FinishFrame(*peer.cipher);
   spare_assembler_ = std::move(peer.assemblers.extract(entry).mapped());
   if (frame) {
     StoreFrame(peer, sequence, std::move(*frame));
@@ -280,7 +285,7 @@ bool MulticastReceiver::RequestRepair(Peer& peer, uint64_t sequence) {
   const auto assembler = peer.assemblers.find(pending.message_number.value_or(kProbeMessageNumber));
   if (assembler == peer.assemblers.end()) {
     pending.is_whole_frame_requested = true;
-    // A message that was opened has had a wrong digest.
+    // A message that was opened has had a wrong digest or tag.
     request.set_has_received_message(!pending.message_number &&
                                      peer.last_message_time > loop_.GetTime() - kUdpOutageTime);
   } else {

@@ -133,13 +133,24 @@ std::vector<Recipient> MulticastSender::PlanRelays(uint32_t peer_mask) {
   return recipients;
 }
 
+FrameAuthentication MulticastSender::ChooseAuthentication(
+    std::span<const Recipient> recipients) const {
+  const auto accepts_tags = [&](const Recipient& entry) {
+    return peers_[entry.index]->accepts_tags;
+  };
+  return recipients.size() <= options_.tagged_recipient_limit &&
+                 std::ranges::all_of(recipients, accepts_tags)
+             ? FrameAuthentication::kTags
+             : FrameAuthentication::kDigest;
+}
+
 void MulticastSender::SendMessage(const Frame& frame, std::vector<Recipient> recipients,
                                   std::vector<UdpAddress> destinations) {
   std::ranges::sort(recipients, {}, &Recipient::index);
   const auto message = std::make_shared<Message>();
   message->frame = frame;
-  message->datagrams = MakeSharedBytes(
-      encoder_.EncodeMessage(stream_id_, ++last_message_number_, frame, recipients));
+  message->datagrams = MakeSharedBytes(encoder_.EncodeMessage(
+      stream_id_, ++last_message_number_, frame, recipients, ChooseAuthentication(recipients)));
   message->send_time = loop_.GetTime();
   SubmitDatagrams(last_message_number_ < parity_end_
                       ? MakeSharedBytes(InsertParityDatagrams(*message->datagrams))
@@ -194,6 +205,7 @@ void MulticastSender::OnFrame(uint32_t peer_index, Frame frame) {
       (control.has_repair_request() && !RepairFrame(peer_index, control.repair_request()))) {
     return CloseConnection(peer_index);
   }
+  peer.accepts_tags |= control.accepts_tags();
   if (control.has_relay_port()) RecordRelayPort(peer_index, control.relay_port());
   if (control.is_probe_received() && peer.mode == Mode::kProbing && options_.group) {
     peer.mode = Mode::kMulticast;
@@ -210,6 +222,7 @@ void MulticastSender::OfferGroup(uint32_t peer_index) {
   offer.set_group_address(options_.group.value_or(UdpAddress()).address);
   offer.set_group_port(options_.group.value_or(UdpAddress()).port);
   offer.set_uses_relays(options_.uses_relays);
+  offer.set_can_send_tags(options_.tagged_recipient_limit > 0);
   offer.set_stream_id(stream_id_);
   offer.set_recipient_index(peer_index);
   offer.set_recipient_key(peer.key.data(), peer.key.size());

@@ -17,6 +17,8 @@ struct FanOutOptions {
   std::optional<UdpAddress> group;  // Without it, there is no multicast.
   bool uses_relays = false;
   bool uses_reply_datagrams = false;  // Whether AddMulticastSender adds a ReplyReceiver.
+  // A message for more recipients has a digest. At most kMaxTaggedRecipientCount.
+  uint32_t tagged_recipient_limit = 0;
 };
 
 // A Transport whose SendToMany puts one copy of a frame on the link, by UDP multicast, and keeps
@@ -66,6 +68,7 @@ class MulticastSender final : public Transport, private TransportHandler {
     MulticastKey key;
     RecipientCipher cipher;
     Mode mode = Mode::kUnicast;
+    bool accepts_tags = false;
     uint64_t next_sequence = 0;
     uint64_t announced_end = 0;  // The last transmitted_end sent.
     std::deque<UnacknowledgedFrame> unacknowledged;
@@ -87,6 +90,7 @@ class MulticastSender final : public Transport, private TransportHandler {
   std::vector<Recipient> SelectRecipients(uint32_t peer_mask, Mode mode);
   // Returns the peers of `peer_mask` to reach by relays, with the relays' forward masks set.
   std::vector<Recipient> PlanRelays(uint32_t peer_mask);
+  FrameAuthentication ChooseAuthentication(std::span<const Recipient> recipients) const;
   void SendMessage(const Frame& frame, std::vector<Recipient> recipients,
                    std::vector<UdpAddress> destinations);
   void SubmitDatagrams(SharedBytes datagrams, std::vector<UdpAddress> destinations);

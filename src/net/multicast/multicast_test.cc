@@ -32,6 +32,19 @@ struct Station : testing::SimulatedFanOut {
     return copy_count;
   }
 
+  // Sends a frame to `mask`. Returns whether its descriptor has a zero digest.
+  bool IsSentWithTags(uint32_t mask) {
+    std::optional<bool> has_tags;
+    group.filter = [&](uint32_t, Bytes& datagram) {
+      const ByteView digest = ByteView(datagram).subspan(sizeof(DatagramHeader), sizeof(Digest));
+      has_tags = has_tags.value_or(std::ranges::equal(digest, Digest{}));
+      return true;
+    };
+    EXPECT_EQ(SendToMany(mask, 5000), 1);
+    group.filter = [](uint32_t, Bytes&) { return true; };
+    return has_tags.value_or(false);
+  }
+
   void SendRepairRequest(uint64_t sequence, const std::vector<uint32_t>& indexes) {
     proto::MulticastControl control;
     control.mutable_repair_request()->set_sequence(sequence);
@@ -43,20 +56,34 @@ struct Station : testing::SimulatedFanOut {
   }
 };
 
-TEST(MulticastTest, SendsOneCopyOfFramesOfEverySize) {
-  Station station(1);
-  for (const size_t header_size : {0, 1252, 1253, 5000}) {
-    for (const size_t payload_size : {0, 1, 1251, 1252, 1253, 2708, 100'000}) {
+class AuthenticationTest : public ::testing::TestWithParam<FrameAuthentication> {
+ protected:
+  static uint32_t GetTagLimit() {
+    return GetParam() == FrameAuthentication::kTags ? kMaxTaggedRecipientCount : 0;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(DigestAndTags, AuthenticationTest,
+                         ::testing::Values(FrameAuthentication::kDigest,
+                                           FrameAuthentication::kTags));
+
+TEST_P(AuthenticationTest, SendsOneCopyOfFramesOfEverySize) {
+  Station station(1, /*carries_multicast=*/true, testing::kReceiverCount, GetTagLimit());
+  // A repair would hide a wrong digest or tag.
+  for (uint32_t node = 1; node <= testing::kReceiverCount; ++node)
+    station.network.BlockLink(node, 0);
+  for (const size_t header_size : {0, 1172, 1173, 1252, 1253, 5000}) {
+    for (const size_t payload_size : {0, 1, 1172, 1251, 1252, 1253, 2708, 100'000}) {
       EXPECT_EQ(station.SendToMany(testing::kAllReceivers, payload_size, header_size), 1);
     }
   }
   station.ExpectExactDelivery();
 }
 
-TEST(MulticastTest, KeepsOrderAndContentUnderLossReorderingReplayAndForgery) {
+TEST_P(AuthenticationTest, KeepsOrderAndContentUnderLossReorderingReplayAndForgery) {
   for (uint64_t seed = 0; seed < 80; ++seed) {
     SCOPED_TRACE(seed);
-    Station station(seed, /*carries_multicast=*/seed % 2 == 0);
+    Station station(seed, /*carries_multicast=*/seed % 2 == 0, testing::kReceiverCount,
+                    GetTagLimit());
     SplitMix64& random = station.scheduler.GetRandom();
     const double fault_fraction = 0.001 * static_cast<double>(seed);
     station.group.delay = {microseconds(50), microseconds(seed % 3 == 0 ? 3000 : 50)};
@@ -256,7 +283,52 @@ TEST(MulticastTest, ClosesAPeerThatAsksForMoreRepairThanAnyLossExplains) {
   }
 }
 
-TEST(MulticastMessageTest, ARecipientCannotForgeAFrameForAnother) {
+TEST(MulticastTest, AMessageForMoreRecipientsThanTheLimitHasADigest) {
+  Station station(1, /*carries_multicast=*/true, kMaxRecipientCount, kMaxTaggedRecipientCount);
+  EXPECT_TRUE(station.IsSentWithTags((1U << kMaxTaggedRecipientCount) - 1));
+  EXPECT_FALSE(station.IsSentWithTags((2U << kMaxTaggedRecipientCount) - 1));
+  station.ExpectExactDelivery();
+}
+
+TEST(MulticastTest, AMessageHasADigestIfOneRecipientHasNotAcceptedTags) {
+  Station station(1, /*carries_multicast=*/true, testing::kReceiverCount, kMaxTaggedRecipientCount);
+  // Like release 0.5.0, this peer confirms only the probe.
+  testing::SimulatedLoop loop(station.scheduler, testing::kReceiverCount + 1);
+  testing::RecordingHandler events;
+  const auto old_peer = station.network.CreateTransport(
+      loop, {"devices", "coordinator", {testing::kReceiverCount, 0}});
+  old_peer->SetHandler(events);
+  station.scheduler.RunFor(seconds(1));
+  proto::MulticastControl control;
+  control.set_is_probe_received(true);
+  old_peer->SendFrame(0,
+                      AppendTrailer({control.SerializeAsString(), nullptr}, {.is_control = true}));
+  station.scheduler.RunFor(milliseconds(5));
+
+  EXPECT_FALSE(station.IsSentWithTags(testing::kAllReceivers | 1U << testing::kReceiverCount));
+  EXPECT_TRUE(station.IsSentWithTags(testing::kAllReceivers));
+  station.ExpectExactDelivery();
+}
+
+TEST(MulticastMessageTest, ATagDependsOnItsKeyAndMessageAndHasItsOwnNonce) {
+  const MulticastKey key{1};
+  RecipientCipher cipher(key);
+  const Frame frame{"header", testing::MakeRandomPayload(1001, 1)};
+  const AeadTag tag = cipher.ComputeTag(5, frame);
+  EXPECT_TRUE(cipher.VerifyTag(5, frame, tag));
+  EXPECT_FALSE(cipher.VerifyTag(6, frame, tag));
+  EXPECT_FALSE(RecipientCipher({2}).VerifyTag(5, frame, tag));
+
+  Bytes associated_data = CopyBytes(*frame.payload);
+  AppendBytes(associated_data, ViewBytes(frame.header));
+  AeadNonce nonce = MakeMessageNonce(5);
+  nonce.back() = 1;
+  AeadTag expected_tag{};
+  AeadCipher(AeadAlgorithm::kAes128Gcm, key).SealMessage(nonce, associated_data, expected_tag);
+  EXPECT_EQ(tag, expected_tag);
+}
+
+TEST_P(AuthenticationTest, ARecipientCannotForgeAFrameForAnother) {
   RecipientCipher victim({1});
   RecipientCipher forger({2});
   MessageEncoder encoder;
@@ -266,12 +338,14 @@ TEST(MulticastMessageTest, ARecipientCannotForgeAFrameForAnother) {
     const Datagram datagram = *ConsumeDatagram(view);
     if (!assembler.OpenMessage(datagram, 0, victim)) return std::nullopt;
     assembler.AddDatagram(datagram);
-    return assembler.IsComplete() ? assembler.FinishFrame() : std::nullopt;
+    return assembler.IsComplete() ? assembler.FinishFrame(victim) : std::nullopt;
   };
   const Frame frame{"header", testing::MakeRandomPayload(20, 1)};
-  const Bytes authentic = encoder.EncodeMessage(7, 1, frame, std::array{Recipient{0, 5, &victim}});
+  const Bytes authentic =
+      encoder.EncodeMessage(7, 1, frame, std::array{Recipient{0, 5, &victim}}, GetParam());
   EXPECT_EQ(open(authentic)->header, "header");
-  EXPECT_FALSE(open(encoder.EncodeMessage(7, 1, frame, std::array{Recipient{0, 5, &forger}})));
+  EXPECT_FALSE(
+      open(encoder.EncodeMessage(7, 1, frame, std::array{Recipient{0, 5, &forger}}, GetParam())));
   for (size_t offset = offsetof(DatagramHeader, index); offset < authentic.size(); ++offset) {
     Bytes altered = authentic;
     altered[offset] ^= 1;
@@ -287,7 +361,9 @@ TEST_P(FanOutSocketTest, SavesCopiesAndCarriesReplies) {
   testing::TestNetwork network;
   AsioEventLoop loop;
   testing::RecordingHandler sender_events;
-  FanOutOptions options{.uses_relays = true, .uses_reply_datagrams = true};
+  FanOutOptions options{.uses_relays = true,
+                        .uses_reply_datagrams = true,
+                        .tagged_recipient_limit = MeasureTaggedRecipientLimit()};
   if (GetParam() == 1) options.group = DrawMulticastGroup(network.GetCoordinatorEndpoint().port);
   const auto sender = AddMulticastSender(
       loop, *CreateTlsTransport(loop, network.MakeCoordinatorOptions()), options);

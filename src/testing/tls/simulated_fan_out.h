@@ -106,8 +106,8 @@ struct SimulatedReceiver : RecordingHandler {
 // One sender and `receiver_count` receivers, connected and past their probes.
 struct SimulatedFanOut {
   explicit SimulatedFanOut(uint64_t seed, bool carries_multicast = true,
-                           uint32_t receiver_count = kReceiverCount)
-      : scheduler(seed) {
+                           uint32_t receiver_count = kReceiverCount, uint32_t tag_limit = 0)
+      : tagged_recipient_limit(tag_limit), scheduler(seed) {
     group.receiver_count = receiver_count;
     group.carries_multicast = carries_multicast;
     sender.SetHandler(sender_events);
@@ -137,6 +137,7 @@ struct SimulatedFanOut {
            std::ranges::equal(receiver.frames, receiver.expected_frames, AreFramesEqual);
   }
 
+  const uint32_t tagged_recipient_limit;
   Scheduler scheduler;
   SimulatedNetwork network{scheduler};
   SimulatedGroup group{scheduler};
@@ -146,7 +147,9 @@ struct SimulatedFanOut {
       loop,
       network.CreateTransport(loop, {"coordinator", "devices", {}}),
       std::make_unique<SimulatedGroup::Socket>(group, SimulatedGroup::kSenderIndex),
-      {kSimulatedGroup, /*uses_relays=*/true}};
+      {.group = kSimulatedGroup,
+       .uses_relays = true,
+       .tagged_recipient_limit = tagged_recipient_limit}};
   std::vector<std::unique_ptr<SimulatedReceiver>> receivers;
   uint64_t frame_count = 0;
 };
