@@ -146,7 +146,7 @@ class Board:
         links = json.loads(
             run_command(*self._prefix, "ip", "-4", "-json", "address", "show", "eth0")
         )
-        return {entry["local"] for entry in links[0]["addr_info"]}
+        return {entry["local"] for link in links for entry in link.get("addr_info", ())}
 
     def read_log(self):
         return self._log_file.read_text()

@@ -6,6 +6,7 @@
 #include <future>
 #include <map>
 
+#include "base/file.h"
 #include "net/http/http_client.h"
 #include "station/boards/announcements.h"
 #include "station/boards/board_directory.h"
@@ -31,6 +32,9 @@ constexpr Duration kAddressCheckPeriod = std::chrono::seconds(2);
 constexpr Duration kSuspensionTimeout = std::chrono::seconds(15);
 // After this time, no reply can rest on a heartbeat or a vote of a stopped coordinator.
 constexpr Duration kErasureDelay = 2 * kReportTimeout;
+// A replaced coordinator keeps a static address this much longer. It may be the board's only one,
+// over which the reply for the erasure must arrive.
+constexpr Duration kStaticAddressDelay = kReportTimeout;
 // Limits how often a write that keeps failing restarts the nodes.
 constexpr Duration kWriteRetryDelay = std::chrono::seconds(30);
 constexpr size_t kMaxAnnouncedServerCount = 64;
@@ -83,6 +87,8 @@ class BoardAgent {
   Status StartAgent() {
     CODEDLM_RETURN_IF_ERROR(announcements_.BindPort());
     HandleWriteResult(trial_.FinishRevert());
+    if (const Result<Bytes> host = ReadFile(directory_.GetReleasedAddressFile()); host.IsOk())
+      released_host_ = ViewText(*host);
     return LoadNodes();
   }
 
@@ -91,6 +97,7 @@ class BoardAgent {
     UpdateServers(now);
     for (auto& [host, server] : servers_) CODEDLM_RETURN_IF_ERROR(PollServer(host, server, now));
     CODEDLM_RETURN_IF_ERROR(UpdateSupervisor(now));
+    ReleaseStaticAddresses(now);
     for (const NodeSupervisor::NodeExit& exit : supervisor_->CollectExits(now)) {
       spdlog::warn("{}", exit.description);
       if (++exit_count_ > 1) exit_error_ = exit.description + " repeatedly; see the board's log";
@@ -155,7 +162,10 @@ class BoardAgent {
     for (const net::NodeRole role : directory_.ListRoles()) {
       CODEDLM_RETURN_IF_ERROR(ReadStationHosts(role));
     }
-    if (former_host != coordinator_host_) CODEDLM_RETURN_IF_ERROR(RemoveHostAddress(former_host));
+    if (former_host != coordinator_host_) {
+      CODEDLM_RETURN_IF_ERROR(RemoveHostAddress(former_host));
+      suspended_address_.reset();
+    }
     // A coordinator with an outdated report would plan to restart this board again.
     for (auto& [host, server] : servers_) {
       server.is_reply_stale = true;
@@ -174,7 +184,9 @@ class BoardAgent {
     const bool is_suspended = now < suspension_end_time_ || is_unconfigured_;
     if (!is_suspended && !coordinator_host_.empty() && now >= address_check_time_) {
       address_check_time_ = now + kAddressCheckPeriod;
-      const Status status = AddHostAddress(coordinator_host_);
+      const Status status = suspended_address_ ? RestoreStaticAddress(*suspended_address_)
+                                               : AddHostAddress(coordinator_host_);
+      if (status.IsOk()) suspended_address_.reset();
       has_address_conflict_ = status.GetCode() == StatusCode::kConflict;
       LogChange("coordinator", status.GetMessage(), address_error_);
     }
@@ -196,6 +208,40 @@ class BoardAgent {
     }
     supervisor_.emplace(std::move(processes));
     return {};
+  }
+
+  // The operating system adds a static address again at each boot, and may do so at any time.
+  void ReleaseStaticAddresses(TimePoint now) {
+    const auto release_address = [this](const std::string& host) {
+      std::optional<StaticAddress> address = FindStaticAddress(host);
+      if (!address) return address;
+      const Status status = RemoveStaticAddress(*address);
+      LogChange("address",
+                status.IsOk() ? fmt::format("{} belongs to the coordinator's successor; give this "
+                                            "board another address",
+                                            host)
+                              : status.GetMessage(),
+                release_message_);
+      return address;
+    };
+    if (!released_host_.empty() && released_host_ != coordinator_host_)
+      release_address(released_host_);
+    // The successor cannot serve, and so no erasure follows, while this board answers for it.
+    if (!is_coordinator_enabled_ && now - kStaticAddressDelay >= erasure_time_ &&
+        (now < suspension_end_time_ || suspended_address_)) {
+      if (auto address = release_address(coordinator_host_))
+        suspended_address_ = std::move(address);
+    }
+  }
+
+  // A full disk must not prevent the erasure, which frees it.
+  void SaveReleasedHost() {
+    if (!suspended_address_ && !FindStaticAddress(coordinator_host_)) return;
+    released_host_ = coordinator_host_;
+    LogChange("address",
+              WriteFileAtomically(directory_.GetReleasedAddressFile(), {ViewBytes(released_host_)})
+                  .GetMessage(),
+              release_message_);
   }
 
   // A coordinator reports a missing or unsupported etcd itself.
@@ -309,6 +355,7 @@ class BoardAgent {
       CODEDLM_RETURN_IF_ERROR(directory_.RemoveNode(net::NodeRole::kDevice));
     }
     if (removes_coordinator) {
+      SaveReleasedHost();
       CODEDLM_RETURN_IF_ERROR(directory_.RemoveNode(net::NodeRole::kCoordinator));
       suspension_end_time_ = {};
       SetUnconfigured(false);
@@ -331,6 +378,9 @@ class BoardAgent {
   std::string coordinator_host_;           // Empty unless this board is a coordinator.
   TimePoint address_check_time_;
   std::string address_error_;
+  std::optional<StaticAddress> suspended_address_;  // Of the coordinator, while it is removed.
+  std::string released_host_;                       // As in GetReleasedAddressFile.
+  std::string release_message_;
   bool has_address_conflict_ = false;
   bool is_coordinator_enabled_ = true;
   TimePoint suspension_end_time_;

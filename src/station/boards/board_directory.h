@@ -16,6 +16,7 @@ namespace codedlm::station {
 //   coordinator/, device/      the directories of the nodes that a station has given it
 //   removed-ROLE/              the directory of a removed node, until its data is erased
 //   unconfigured               present while the station's spec lacks the coordinator
+//   released-address           the static address of a removed coordinator
 //   trial                      a ConfigTrial, from a change of files until their confirmation
 //   data/                      what a node's configuration has under /var/lib/codedlm
 class BoardDirectory {
@@ -47,6 +48,7 @@ class BoardDirectory {
   // Writes such files back. Repeat it after a power loss, and then restart the node.
   Status RestoreConfigFiles(const proto::NodeFiles& files) const;
   std::filesystem::path GetTrialFile() const { return path_ / "trial"; }
+  std::filesystem::path GetReleasedAddressFile() const { return path_ / "released-address"; }
 
   bool HasUnconfiguredMarker() const;
   Status SetUnconfiguredMarker(bool is_present) const;

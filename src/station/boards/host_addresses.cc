@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <bit>
 #include <optional>
 #include <vector>
 
@@ -53,14 +54,15 @@ std::vector<InterfaceAddress> ListInterfaceAddresses() {
 }
 
 // `type` is RTM_NEWADDR or RTM_DELADDR; see rtnetlink(7).
-Status ChangeAddress(uint16_t type, uint32_t interface_index, const std::string& host) {
+Status ChangeAddress(uint16_t type, uint32_t interface_index, const std::string& host,
+                     uint8_t prefix_length = 32) {
   const struct Request {
     nlmsghdr header;
     ifaddrmsg message;
     rtattr attribute;
     in_addr_t address;
   } request{{sizeof(Request), type, NLM_F_REQUEST | NLM_F_ACK},
-            {.ifa_family = AF_INET, .ifa_prefixlen = 32, .ifa_index = interface_index},
+            {.ifa_family = AF_INET, .ifa_prefixlen = prefix_length, .ifa_index = interface_index},
             {RTA_LENGTH(sizeof(in_addr_t)), IFA_LOCAL},
             *ParseIpv4Address(host)};
   struct {
@@ -121,6 +123,27 @@ Status RemoveHostAddress(const std::string& host) {
     }
   }
   return {};
+}
+
+std::optional<StaticAddress> FindStaticAddress(const std::string& host) {
+  if (net::IsLoopbackHost(host)) return std::nullopt;
+  for (const InterfaceAddress& entry : ListInterfaceAddresses()) {
+    if (entry.address == ParseIpv4Address(host) && entry.mask != kHostMask)
+      return StaticAddress{host, entry.interface_index,
+                           static_cast<uint8_t>(std::popcount(entry.mask))};
+  }
+  return std::nullopt;
+}
+
+Status RemoveStaticAddress(const StaticAddress& address) {
+  return ChangeAddress(RTM_DELADDR, address.interface_index, address.host, address.prefix_length);
+}
+
+Status RestoreStaticAddress(const StaticAddress& address) {
+  if (FindStaticAddress(address.host)) return {};
+  CODEDLM_RETURN_IF_ERROR(ProbeAddress(address.interface_index, *ParseIpv4Address(address.host))
+                              .AddContext("cannot add the address " + address.host));
+  return ChangeAddress(RTM_NEWADDR, address.interface_index, address.host, address.prefix_length);
 }
 
 }  // namespace codedlm::station

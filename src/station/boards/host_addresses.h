@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -17,5 +19,17 @@ std::set<std::string> ListBroadcastAddresses(const std::string& host);
 Status AddHostAddress(const std::string& host);
 // Removes what AddHostAddress added, also in an earlier process.
 Status RemoveHostAddress(const std::string& host);
+
+// An IPv4 address that the operating system, and not AddHostAddress, has given to an interface.
+struct StaticAddress {
+  std::string host;
+  uint32_t interface_index = 0;
+  uint8_t prefix_length = 0;
+};
+
+std::optional<StaticAddress> FindStaticAddress(const std::string& host);
+Status RemoveStaticAddress(const StaticAddress& address);
+// Undoes that, except for routes. Fails with kConflict if another machine answers for `address`.
+Status RestoreStaticAddress(const StaticAddress& address);
 
 }  // namespace codedlm::station
