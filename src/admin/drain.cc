@@ -57,8 +57,9 @@ Result<std::string> AdvanceCoordinatorDrain(const client::StationClient& client,
       state.at("open_answers").get<int64_t>() -
       (state.value("is_station_drained", false) ? state.value("open_held_answers", 0) : 0);
   if (state.at("owned_requests") != 0 || client_count > 0) {
-    return fmt::format("draining coordinator {}: it owns {} requests, and {} clients wait on it",
-                       id, state.at("owned_requests").dump(), state.at("open_answers").dump());
+    return fmt::format("draining coordinator {}: it owns {} requests, and {} clients wait on it{}",
+                       id, state.at("owned_requests").dump(), state.at("open_answers").dump(),
+                       FormatTokenProgress(GetMember(state, "awaited_tokens")));
   }
   return std::string();
 }
@@ -140,23 +141,26 @@ void EndCoordinatorDrain(client::StationClient client, size_t id) {
   static_cast<void>(client.SendCoordinatorCommand({"DELETE", kCoordinatorDrainPath}));
 }
 
-Status DrainStation(client::StationClient& client, Duration timeout) {
+Status DrainStation(client::StationClient& client, Duration timeout, bool is_for_upgrade) {
   CODEDLM_RETURN_IF_ERROR(FetchBestStatus(client).GetStatus());
   const bool was_drained = ReadDrainFlag(client, "is_station_drained");
   const auto describe_drain = [](const Json& state) {
     const Json& count = state.at("running_requests");
     return count == 0 ? std::string()
-                      : fmt::format("draining the station: {} requests run", count.dump());
+                      : fmt::format("draining the station: {} requests run{}", count.dump(),
+                                    FormatTokenProgress(GetMember(state, "running_tokens")));
   };
   // Each POST writes to the store, so only the first and the last poll send one.
   bool has_started = false;
+  const std::string body = is_for_upgrade ? FormatJson({{"is_upgrade_drain", true}}) : "";
   const auto check_drain = [&]() -> Result<std::string> {
     if (has_started) {
       CODEDLM_ASSIGN_OR_RETURN(const Json state, client.FetchJson({.path = kMaintenancePath}));
       std::string text = describe_drain(state);
       if (!text.empty() && state.at("is_station_drained") == true) return text;
     }
-    CODEDLM_ASSIGN_OR_RETURN(const Json state, client.SendCommand({"POST", kStationDrainPath}));
+    CODEDLM_ASSIGN_OR_RETURN(const Json state,
+                             client.SendCommand({"POST", kStationDrainPath, {}, body}));
     has_started = true;
     return describe_drain(state);
   };

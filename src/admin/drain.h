@@ -24,8 +24,9 @@ Result<StatusNodes> DrainBoard(client::StationClient& client, StatusNode node, D
 Status DrainCoordinator(client::StationClient client, size_t id, Duration timeout);
 // Ignores a coordinator that does not answer, because its restart ends the drain too.
 void EndCoordinatorDrain(client::StationClient client, size_t id);
-// Waits until no answer runs. New requests are acknowledged, and wait.
-Status DrainStation(client::StationClient& client, Duration timeout);
+// Waits until no answer runs. New requests are acknowledged, and wait. With `is_for_upgrade`, the
+// store marks a drain that this call starts, until a call without it.
+Status DrainStation(client::StationClient& client, Duration timeout, bool is_for_upgrade = false);
 // Ends the drains of the station and of every reachable coordinator.
 // `selects_coordinator`, if given, limits those by their ids.
 Status ResumeStation(client::StationClient& client,

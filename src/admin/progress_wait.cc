@@ -16,6 +16,11 @@ void PrintProgress(std::string_view text) {
   fmt::print(stderr, "{}\n", client::ReplaceControlCharacters(text));
 }
 
+std::string FormatTokenProgress(const Json& token_count) {
+  if (!token_count.is_number() || token_count == 0) return {};
+  return fmt::format("; {} tokens are computed", token_count.dump());
+}
+
 Status WaitForCompletion(Duration timeout, const std::function<Result<std::string>()>& poll) {
   using Clock = std::chrono::steady_clock;
   std::string last_text;

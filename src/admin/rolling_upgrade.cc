@@ -40,11 +40,7 @@ class RollingUpgrade {
     });
     CODEDLM_RETURN_IF_ERROR(
         RunOnBoards(checked_nodes, options_.check_login).AddContext("no board was changed"));
-    // A drain of a partly upgraded station is that of an interrupted run.
-    must_resume_ = IsStationDrained() && IsUpgraded({/*is_coordinator=*/true, /*id=*/0}) &&
-                   !checked_nodes.empty();
-    if (must_resume_)
-      PrintProgress("the station is partly upgraded, so this command ends its drain");
+    must_resume_ = FetchDrainFlag("is_upgrade_drain");  // Of an interrupted run.
     if (Status status = UpgradeReachableNodes(); !status.IsOk()) {
       if (UpdateStatus().IsOk()) static_cast<void>(ResumeIfServing());
       if (must_resume_) {
@@ -117,9 +113,11 @@ class RollingUpgrade {
     }
   }
 
-  bool IsStationDrained() {
+  bool IsStationDrained() { return FetchDrainFlag("is_station_drained"); }
+
+  bool FetchDrainFlag(const char* key) {
     const Result<Json> state = client_.FetchJson({.path = "/v1/maintenance"});
-    return state.IsOk() && state->at("is_station_drained") == true;
+    return state.IsOk() && GetMember(*state, key) == true;
   }
 
   bool HasServingCoordinator() const {
@@ -217,7 +215,7 @@ class RollingUpgrade {
       PrintProgress(
           "the station is drained for the remaining devices; new requests wait meanwhile");
       const bool was_drained = IsStationDrained();
-      status = DrainStation(client_, options_.timeout);
+      status = DrainStation(client_, options_.timeout, /*is_for_upgrade=*/true);
       must_resume_ |= status.IsOk() && !was_drained;
     }
     if (status.IsOk()) status = InstallPackages(nodes);

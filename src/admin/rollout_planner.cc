@@ -2,12 +2,11 @@
 
 #include <fmt/ranges.h>
 
+#include "admin/progress_wait.h"
 #include "store/key_value_store.h"
 
 namespace codedlm::admin {
 namespace {
-
-constexpr Duration kBoardPullTimeout = std::chrono::seconds(15);
 
 std::string FormatRolloutName(StatusNode node) {
   return fmt::format("{}-{}", node.is_coordinator ? "coordinator" : "device", node.id);
@@ -44,9 +43,11 @@ class RolloutPlanner {
   RolloutStep PlanStep() {
     if (const RolloutBoard* board = FindRejection(); board != nullptr)
       return PlanRejectionRollback(*board);
-    const std::string awaited = AdvanceRollout();
+    rollout_.settled_coordinator_ids.erase(GetOwnId());
+    std::string awaited = AdvanceRollout();
     if (const RolloutBoard* board = FindUnrefutedRejection(); board != nullptr && awaited.empty())
       return PlanRejectionRollback(*board);
+    if (awaited.empty()) awaited = DescribeUnheardBoards();
     if (awaited.empty()) rollout_ = {.owns_station_drain = rollout_.owns_station_drain};
     if (!awaited.empty() && view_.stalled_time >= std::chrono::seconds(record_.timeout_seconds)) {
       if (!rollout_.previous_toml.empty()) {
@@ -60,10 +61,14 @@ class RolloutPlanner {
     // Without a serving coordinator, the end of the drain would refuse the waiting requests.
     if (!rollout_.is_all_at_once && HasServingCoordinator()) rollout_.owns_station_drain = false;
     if (!view_.is_station_drained && !starts_drain_) rollout_.owns_station_drain = false;
-    return {record_, awaited};
+    return {record_, awaited, drain_token_count_};
   }
 
  private:
+  uint32_t GetOwnId() const { return status_.at("coordinator_id"); }
+  uint64_t CountRunningTokens() const {
+    return status_.at("requests").value("running_tokens", uint64_t{0});
+  }
   size_t GetMaxFaultyCount() const { return status_.at("code").at("f"); }
 
   const RolloutBoard* FindRejection() const {
@@ -117,6 +122,10 @@ class RolloutPlanner {
     return IsListed(status_, node) && node.IsServing(status_);
   }
 
+  bool IsVoter(StatusNode coordinator) const {
+    return coordinator.id < store::GetVoterCount(status_.at("coordinators").size());
+  }
+
   bool HasServingCoordinator() const {
     return std::ranges::any_of(ListStatusNodes(status_), [this](StatusNode node) {
       return node.is_coordinator && IsServing(node);
@@ -128,8 +137,7 @@ class RolloutPlanner {
   bool HasRecovered(StatusNode node) const {
     if (!IsListed(status_, node)) return true;
     const bool must_serve = rollout_.serving_nodes.contains(FormatRolloutName(node));
-    const bool is_voter = node.id < store::GetVoterCount(status_.at("coordinators").size());
-    if (node.is_coordinator && (must_serve || is_voter) &&
+    if (node.is_coordinator && (must_serve || IsVoter(node)) &&
         !(view_.updated_coordinator_ids.contains(node.id) && HasStoreAccess(status_, node))) {
       return false;
     }
@@ -138,20 +146,43 @@ class RolloutPlanner {
            state == "probation";
   }
 
-  // A released board that has stopped reporting stays pending only while its node runs, and only
-  // until it can have pulled its files from another coordinator.
+  const RolloutBoard* FindBoard(const std::string& node_name) const {
+    const auto board = std::ranges::find_if(view_.boards, [&](const RolloutBoard& candidate) {
+      return candidate.IsReleased({.released_boards = {node_name}});
+    });
+    return board == view_.boards.end() ? nullptr : &*board;
+  }
+
+  // Records that this coordinator waits only for boards that it does not hear. Another one may hear
+  // them, so this returns true only once all coordinators with the store have recorded the same.
+  bool TrySkipUnheardBoards() {
+    if (!view_.are_all_boards_known) return false;
+    rollout_.settled_coordinator_ids.insert(GetOwnId());
+    const bool is_unanimous =
+        std::ranges::all_of(ListStatusNodes(status_), [this](StatusNode node) {
+          return !HasStoreAccess(status_, node) ||
+                 rollout_.settled_coordinator_ids.contains(node.id);
+        });
+    if (is_unanimous) rollout_.settled_coordinator_ids.clear();
+    return is_unanimous;
+  }
+
+  // Returns what the end of the rollout waits for, after all boards in the view have settled.
+  std::string DescribeUnheardBoards() {
+    if (rollout_.previous_toml.empty() && !rollout_.is_all_at_once) return {};
+    StatusNodes nodes = ListStatusNodes(status_);
+    std::erase_if(
+        nodes, [this](StatusNode node) { return FindBoard(FormatRolloutName(node)) != nullptr; });
+    if (nodes.empty() || TrySkipUnheardBoards()) return {};
+    if (view_.is_station_drained) drain_token_count_ = CountRunningTokens();
+    return fmt::format("waiting for the coordinators that may hear the boards of {}",
+                       JoinNodeNames(nodes));
+  }
+
   bool IsPending(const std::string& name) const {
     if (record_.stalled_boards.contains(name) && !rollout_.previous_toml.empty()) return false;
-    const auto board = std::ranges::find_if(view_.boards, [&](const RolloutBoard& candidate) {
-      return candidate.IsReleased({.released_boards = {name}});
-    });
-    if (board == view_.boards.end()) {
-      if (!view_.are_all_boards_known) return true;
-      return view_.stalled_time < kBoardPullTimeout &&
-             std::ranges::any_of(ListStatusNodes(status_), [&](StatusNode node) {
-               return FormatRolloutName(node) == name && node.IsInContact(status_);
-             });
-    }
+    const RolloutBoard* board = FindBoard(name);
+    if (board == nullptr) return true;
     // A board that was broken before its release is not awaited once it has its files.
     if (board->has_error && !rollout_.serving_nodes.contains(name)) {
       return board->is_starting || (board->is_outdated && board->rejection_reason.empty());
@@ -165,6 +196,11 @@ class RolloutPlanner {
   std::string DescribePendingBoards() {
     awaited_boards_ = rollout_.released_boards;
     std::erase_if(awaited_boards_, [this](const std::string& name) { return !IsPending(name); });
+    const auto is_unheard = [this](const std::string& name) { return FindBoard(name) == nullptr; };
+    if (!awaited_boards_.empty() && std::ranges::all_of(awaited_boards_, is_unheard) &&
+        TrySkipUnheardBoards()) {
+      awaited_boards_.clear();
+    }
     if (awaited_boards_.empty()) return {};
     uint64_t shard_count = 0;
     for (const Json& device : status_.at("devices"))
@@ -188,6 +224,7 @@ class RolloutPlanner {
 
   void ReleaseBoard(const RolloutBoard& board) {
     if (!rollout_.released_boards.insert(board.GetName()).second) return;
+    rollout_.settled_coordinator_ids.clear();
     for (const StatusNode node : board.nodes) {
       // A device that is loading its shards may never finish.
       if (IsServing(node) && node.GetState(status_) != "rebuilding")
@@ -195,20 +232,47 @@ class RolloutPlanner {
     }
   }
 
+  // A coordinator's board that is not confirmed reverts after a long outage of the store.
+  bool AwaitsConfirmation(const RolloutBoard& board) const {
+    const StatusNode node = board.nodes[0];
+    return board.is_on_trial && node.is_coordinator && IsListed(status_, node) &&
+           (IsVoter(node) || node.IsInContact(status_));
+  }
+
+  std::string DescribeTrials() {
+    for (const RolloutBoard& board : view_.boards) {
+      if ((board.is_starting && !IsRejectingDevice(board)) || AwaitsConfirmation(board))
+        awaited_boards_.insert(board.GetName());
+    }
+    if (!awaited_boards_.empty())
+      return fmt::format("waiting for the trials of {}", fmt::join(awaited_boards_, ", "));
+    return view_.are_all_boards_known ? "" : "waiting for the boards' reports";
+  }
+
+  std::string DescribeCoordinatorDrain(StatusNode node) {
+    const Json& entry = node.GetEntry(status_);
+    drain_token_count_ = entry.value("awaited_tokens", uint64_t{0});
+    return fmt::format("draining {}: it owns {} requests, and {} clients wait on it{}",
+                       node.GetName(), entry.value("owned_requests", 0),
+                       rollout_.draining_answer_count, FormatTokenProgress(*drain_token_count_));
+  }
+
   // This function and the next two return what the rollout waits for.
   std::string AdvanceRollout() {
+    for (const StatusNode node : ListStatusNodes(status_)) {
+      const std::string name = FormatRolloutName(node);
+      if (name == rollout_.draining_board && FindBoard(name) == nullptr && !TrySkipUnheardBoards())
+        return DescribeCoordinatorDrain(node);
+    }
     const std::vector<RolloutBoard> boards = ListOutdatedBoards();
     rollout_.draining_board.clear();
     if (rollout_.is_all_at_once && !boards.empty()) return ReleaseAllBoards(boards);
     if (std::string pending = DescribePendingBoards(); !pending.empty()) return pending;
+    if (!rollout_.released_boards.empty()) rollout_.settled_coordinator_ids.clear();
     rollout_.released_boards.clear();
     rollout_.serving_nodes.clear();
     if (!boards.empty()) return ReleaseNextBoard(boards);
-    for (const RolloutBoard& board : view_.boards) {
-      if (board.is_starting && !IsRejectingDevice(board)) awaited_boards_.insert(board.GetName());
-    }
-    const bool is_settled = view_.are_all_boards_known && awaited_boards_.empty();
-    return is_settled ? "" : "waiting for the boards' reports";
+    return DescribeTrials();
   }
 
   // Requests that wait in a drained station are not refused, however long the restart takes.
@@ -223,7 +287,9 @@ class RolloutPlanner {
       }
       const Json& running_count = status_.at("requests").at("running");
       if (running_count != 0 && status_.at("health") != "paused") {
-        return fmt::format("draining the station: {} requests run", running_count.dump());
+        drain_token_count_ = CountRunningTokens();
+        return fmt::format("draining the station: {} requests run{}", running_count.dump(),
+                           FormatTokenProgress(*drain_token_count_));
       }
     }
     for (const RolloutBoard& board : boards) ReleaseBoard(board);
@@ -240,13 +306,11 @@ class RolloutPlanner {
     }
     // Only the coordinator itself knows when no client waits on it.
     const StatusNode node = board->nodes[0];
-    const bool is_own_board = status_.at("coordinator_id") == node.id;
+    const bool is_own_board = GetOwnId() == node.id;
     if (HasStoreAccess(status_, node) && !(is_own_board && view_.is_idle)) {
       rollout_.draining_board = board->GetName();
       if (is_own_board) rollout_.draining_answer_count = view_.open_answer_count;
-      return fmt::format("draining {}: it owns {} requests, and {} clients wait on it",
-                         node.GetName(), node.GetEntry(status_).value("owned_requests", 0),
-                         rollout_.draining_answer_count);
+      return DescribeCoordinatorDrain(node);
     }
     ReleaseBoard(*board);
     return DescribePendingBoards();
@@ -257,6 +321,7 @@ class RolloutPlanner {
   station::SpecRecord record_;
   station::RolloutState& rollout_;        // That of `record_`.
   std::set<std::string> awaited_boards_;  // Empty if the step waits for something else.
+  std::optional<uint64_t> drain_token_count_;
   bool starts_drain_ = false;
 };
 

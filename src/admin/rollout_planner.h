@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -23,6 +24,7 @@ struct RolloutBoard {
   std::string rejection_reason;
   bool has_error = false;        // Its nodes cannot run with their present files.
   bool has_write_error = false;  // As in BoardReport.
+  bool is_on_trial = false;      // As in BoardReport.
 };
 
 // What one coordinator observes.
@@ -43,6 +45,8 @@ struct RolloutStep {
   // station's drain in the same transaction.
   station::SpecRecord record;
   std::string awaited;  // For the operator. Empty once every board has the spec or has rejected it.
+  // The computed tokens of the requests that a drain waits for. A change is progress.
+  std::optional<uint64_t> drain_token_count;
 };
 
 // Gives each of the record's stalled_boards a rejection_reason.

@@ -1,7 +1,6 @@
 #include "admin/rollout_planner.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <functional>
 #include <random>
@@ -58,7 +57,8 @@ class ModelStation {
           {{"state", board.IsServing() ? "ready" : "unavailable"},
            {"version", GetVersion()},
            {"is_drained", is_draining}});
-      if (board.is_on) view.boards.push_back(state);
+      if (board.is_on && !unheard_boards.contains({coordinator_id, state.GetName()}))
+        view.boards.push_back(state);
       if (!board.node.is_coordinator) continue;
       if (board.IsServing() && !state.is_outdated)
         view.updated_coordinator_ids.insert(board.node.id);
@@ -131,6 +131,7 @@ class ModelStation {
 
   SpecRecord record = *station::MakeNextSpec({}, {"first"});
   std::vector<Board> boards;
+  std::set<std::pair<size_t, std::string>> unheard_boards;  // By coordinator id.
   bool is_drained = false;
   uint32_t running_count = 0;
 
@@ -273,16 +274,19 @@ TEST(RolloutPlannerTest, CoordinatorThatHasJustStartedEndsNoRollout) {
   EXPECT_EQ(PlanRollout(station.record, view).record, station.record);
 }
 
-TEST(RolloutPlannerTest, ReleasedBoardThatRunsButNoLongerReportsIsSkipped) {
+TEST(RolloutPlannerTest, ReleasedBoardIsSkippedOnceNoCoordinatorHearsIt) {
   ModelStation station;
   station.record.rollout = {.previous_toml = "earlier", .released_boards = {"device-4"}};
-  RolloutView view = station.MakeView(0);
-  view.boards.pop_back();
-  EXPECT_EQ(PlanRollout(station.record, view).record, station.record);
-  view.stalled_time = std::chrono::seconds(15);
-  const RolloutStep step = PlanRollout(station.record, view);
-  EXPECT_EQ(step.awaited, "");
-  EXPECT_EQ(step.record.generation, 1);
+  station.boards.back().is_starting = true;
+  for (const size_t id : {0, 1, 2}) {
+    EXPECT_THAT(station.record.rollout.released_boards, ::testing::ElementsAre("device-4"));
+    station.unheard_boards.emplace(id, "device-4");
+    station.record = PlanRollout(station.record, station.MakeView(id)).record;
+    EXPECT_EQ(*station::ParseSpecRecord(FormatJson(station::FormatSpecRecord(station.record))),
+              station.record);
+  }
+  EXPECT_EQ(station.RunRounds(1), "");
+  EXPECT_EQ(station.record.generation, 1);
 }
 
 TEST(RolloutPlannerTest, DeviceThatHadNoShardsAtItsReleaseIsNotAwaited) {
@@ -300,17 +304,51 @@ TEST(RolloutPlannerTest, DeviceThatHadNoShardsAtItsReleaseIsNotAwaited) {
   EXPECT_EQ(plan_step().awaited, "");
 }
 
-TEST(RolloutPlannerTest, KnownIssueCoordinatorThatHearsNoDeviceBoardEndsTheRollout) {
+TEST(RolloutPlannerTest, CoordinatorThatHearsNoDeviceBoardPreventsNoRollback) {
+  for (const bool is_all_at_once : {false, true}) {
+    for (size_t id = 0; id < kModelCoordinatorCount; ++id) {
+      ModelStation station;
+      for (size_t slot = 0; slot < kModelDeviceCount; ++slot)
+        station.unheard_boards.emplace(id, fmt::format("device-{}", slot));
+      for (ModelStation::Board& board : std::span(station.boards).first(3)) board.toml = "broken";
+      station.WriteSpec("broken", is_all_at_once);
+      EXPECT_EQ(station.RunRounds(), "");
+      EXPECT_EQ(station.record.content.station_toml, "first");
+      EXPECT_EQ(station.CountBoards("first"), station.boards.size());
+    }
+  }
+}
+
+TEST(RolloutPlannerTest, RolloutEndsAlthoughNoCoordinatorHearsAllBoards) {
   ModelStation station;
-  for (ModelStation::Board& board : std::span(station.boards).first(3)) board.toml = "second";
+  station.unheard_boards = {
+      {0, "coordinator-1"}, {0, "device-0"}, {1, "device-1"}, {2, "device-2"}};
   station.WriteSpec("second", false);
-  station.record = PlanRollout(station.record, station.MakeView(1)).record;
-  station.RunBoard(station.boards[3]);
-  ASSERT_TRUE(station.boards[3].is_starting);
+  EXPECT_EQ(station.RunRounds(), "");
+  EXPECT_EQ(station.record.rollout, station::RolloutState());
+  EXPECT_EQ(station.CountBoards("second"), station.boards.size());
+}
+
+TEST(RolloutPlannerTest, RolloutEndsOnlyAfterTheTrialsOfTheCoordinators) {
+  ModelStation station;
   RolloutView view = station.MakeView(0);
-  view.boards.resize(kModelCoordinatorCount);
-  const std::string previous_toml = PlanRollout(station.record, view).record.rollout.previous_toml;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(previous_toml, "first"), "previous_toml");
+  view.boards.back().is_on_trial = true;
+  EXPECT_EQ(PlanRollout(station.record, view).awaited, "");
+  view.boards[1].is_on_trial = true;
+  EXPECT_EQ(PlanRollout(station.record, view).awaited, "waiting for the trials of coordinator-1");
+}
+
+TEST(RolloutPlannerTest, DrainReportsOnlyTheTokensThatItWaitsFor) {
+  for (const bool is_all_at_once : {false, true}) {
+    ModelStation station;
+    station.is_drained = is_all_at_once;
+    station.running_count = 2;
+    station.WriteSpec("second", is_all_at_once);
+    RolloutView view = station.MakeView(1);
+    view.status["requests"]["running_tokens"] = 900;
+    view.status["coordinators"][0]["awaited_tokens"] = 70;
+    EXPECT_EQ(PlanRollout(station.record, view).drain_token_count, is_all_at_once ? 900 : 70);
+  }
 }
 
 // Checks that a restart leaves a majority of the voters and k + 2f devices, or follows a drain.

@@ -83,12 +83,28 @@ Result<std::vector<SpecReply>> FetchSpecReplies(const station::StationDirectory&
   return replies;
 }
 
+SpecReply MergeSpecReplies(const std::vector<SpecReply>& replies) {
+  SpecReply merged = replies[0];
+  if (!merged.has_store) return merged;
+  for (const SpecReply& reply : replies) {
+    if (!reply.has_store || reply.record.revision != merged.record.revision) continue;
+    for (size_t index = 0; index < merged.body.at("nodes").size(); ++index) {
+      Json& node = merged.body["nodes"][index];
+      const Json& other_node = reply.body.at("nodes").at(index);
+      if (node.at("has_board") == true || other_node.at("has_board") == false) continue;
+      node = other_node;
+      if (merged.body.at("awaited").is_null()) merged.body["awaited"] = reply.body.at("awaited");
+    }
+  }
+  return merged;
+}
+
 Result<std::optional<SpecReply>> FetchSpec(const station::StationDirectory& directory) {
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec enrolled, directory.ReadEnrolledSpec());
   std::vector<station::StationSpec> specs = {enrolled};
   if (const auto edited = directory.ReadSpec(); edited.IsOk()) specs.push_back(*edited);
   CODEDLM_ASSIGN_OR_RETURN(const auto replies, FetchSpecReplies(directory, specs));
-  return replies.empty() ? std::optional<SpecReply>() : replies[0];
+  return replies.empty() ? std::optional<SpecReply>() : MergeSpecReplies(replies);
 }
 
 Status CheckDirectoryIsCurrent(const station::StationDirectory& directory,

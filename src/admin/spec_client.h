@@ -27,7 +27,10 @@ Result<File> LockStationDirectory(const station::StationDirectory& directory);
 // only if the directory is unusable, or if coordinators answer and all have version 0.4.0.
 Result<std::vector<SpecReply>> FetchSpecReplies(const station::StationDirectory& directory,
                                                 const std::vector<station::StationSpec>& specs);
-// Returns the first such reply from the addresses of the directory's record or its station.toml.
+// Returns the first of such `replies`. For a node whose board that coordinator does not hear, the
+// result has the view of a coordinator that does.
+SpecReply MergeSpecReplies(const std::vector<SpecReply>& replies);
+// Returns the merged replies from the addresses of the directory's record or its station.toml.
 Result<std::optional<SpecReply>> FetchSpec(const station::StationDirectory& directory);
 
 // Fails with kConflict unless the directory's record is `station_record` or descends from it.

@@ -228,6 +228,7 @@ class StationUpdate {
       CODEDLM_ASSIGN_OR_RETURN(
           record_, station::MakeNextSpec(station::FastForwardSpec(record_, base), content_));
       record_.rollout.previous_toml = previous_toml == content_.station_toml ? "" : previous_toml;
+      record_.needs_rollout = true;
     } else if (content_ != record_.content) {
       return MakeError(StatusCode::kUnavailable,
                        "no board was changed: no coordinator has the store, and the update gives "
@@ -266,9 +267,16 @@ class StationUpdate {
     }
     CODEDLM_ASSIGN_OR_RETURN(const std::vector<SpecReply> replies, call.get());
     if (replies.empty() || !replies[0].has_store) return PollWithoutStore();
-    reply_ = replies[0];
+    reply_ = MergeSpecReplies(replies);
     if (reply_->record.revision != record_.revision && !IsRollbackOf(reply_->record, record_)) {
-      if (record_.DescendsFrom(reply_->record.revision)) return DescribeLag(*reply_);
+      if (record_.DescendsFrom(reply_->record.revision)) {
+        // A board that has reverted needs no files, so none brings the rollback to the store.
+        if (is_rolled_back_ && record_.needs_rollout) {
+          static_cast<void>(reply_->client.FetchJsonOnce(
+              {"POST", "/v1/spec/copy", {}, station::FormatSpecCopy(record_)}));
+        }
+        return DescribeLag(*reply_);
+      }
       return MakeError(StatusCode::kConflict,
                        "another command has written revision {} of the spec; run `codedlm station "
                        "export` to see it",

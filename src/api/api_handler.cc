@@ -4,6 +4,7 @@
 
 #include "api/api_key.h"
 #include "api/library_routes.h"
+#include "api/status_format.h"
 #include "cooperative/member_key.h"
 #include "coordinator/registry/registry_replica.h"
 #include "net/http/path_pattern.h"
@@ -165,13 +166,7 @@ Status ApiHandler::CheckStoreWitnesses(const net::HttpRequest& request) const {
       FindUser(request) == kAdministratorUser) {
     return {};
   }
-  // A station that has re-encoded or has excluded its liars answers with fewer devices.
-  const coordinator::StationStatus status = context_.log.GetStationStatus();
-  const auto excluded_count = static_cast<uint32_t>(
-      std::ranges::count_if(status.slots, [](const auto& slot) { return slot.is_excluded; }));
-  return check_witnesses(
-      status.maintenance.GetDataShardCount(config.device_count, config.data_shard_count) +
-      config.max_faulty_count - std::min(config.max_faulty_count, excluded_count));
+  return CheckStoreConfirmation(context_.options, context_.log.GetStationStatus());
 }
 
 // A command with a revision does not depend on its connection. Any other call ends with it.

@@ -59,9 +59,12 @@ Json FormatMaintenance(const ApiContext& context) {
           {"former_mask_requests", status.legacy_mask_request_count},
           {"held_request_ids", status.held_request_ids},
           {"is_station_drained", record.is_drained},
+          {"is_upgrade_drain", record.is_drained && record.is_upgrade_drain},
           {"running_requests", status.running_request_count},
+          {"running_tokens", status.running_token_count},
           {"is_coordinator_drained", status.is_coordinator_drained},
           {"owned_requests", status.coordinators[status.coordinator_id].owned_request_count},
+          {"awaited_tokens", status.coordinators[status.coordinator_id].awaited_token_count},
           {"open_answers", status.open_answer_count},
           {"open_held_answers", status.open_held_answer_count},
           {"coordinators", std::move(coordinators)}};
@@ -155,7 +158,11 @@ Status SetStationDrain(const ApiContext& context, const RouteCall& call) {
   if (call.path_argument != "station")
     return MakeParameterError("scope", "station or coordinator", call.path_argument);
   const bool is_drained = call.request.method == "POST";
-  const auto set_drain = [is_drained](coordinator::MaintenanceRecord& record) {
+  const Result<Json> body = ParseJsonObject(call.request.body);
+  const bool is_for_upgrade = body.IsOk() && GetMember(*body, "is_upgrade_drain") == true;
+  const auto set_drain = [is_drained, is_for_upgrade](coordinator::MaintenanceRecord& record) {
+    record.is_upgrade_drain =
+        is_drained && is_for_upgrade && (!record.is_drained || record.is_upgrade_drain);
     record.is_drained = is_drained;
     if (is_drained) ++record.drain_count;
   };

@@ -92,7 +92,9 @@ bool RolloutController::HasSpecFiles(const station::ReportingBoard& board,
 }
 
 admin::RolloutBoard RolloutController::CompareBoard(const station::ReportingBoard& board) {
-  admin::RolloutBoard result{.is_starting = board.is_starting, .has_error = !board.error.empty()};
+  admin::RolloutBoard result{.is_starting = board.is_starting,
+                             .has_error = !board.error.empty(),
+                             .is_on_trial = board.is_on_trial};
   for (const station::ReportedNode& node : board.nodes) {
     result.nodes.push_back(ConvertNodeName(node.name));
     result.is_outdated |= !HasSpecFiles(board, node);
@@ -153,6 +155,7 @@ void RolloutController::UpdateOwnDrain(const station::SpecRecord& record) {
 // A node that keeps restarting repeats its earlier states, which is no progress.
 bool RolloutController::IsProgress(const admin::RolloutStep& step) const {
   return step.record != planned_record_ ||
+         step.drain_token_count.value_or(drain_token_count_) != drain_token_count_ ||
          (awaited_texts_.size() < kMaxAwaitedTextCount && !awaited_texts_.contains(step.awaited));
 }
 
@@ -179,7 +182,9 @@ void RolloutController::RunTick() {
   }
   if (IsProgress(step)) {
     if (std::exchange(planned_record_, step.record) != step.record) awaited_texts_.clear();
+    if (awaited_texts_.size() == kMaxAwaitedTextCount) awaited_texts_.clear();
     awaited_texts_.insert(step.awaited);
+    drain_token_count_ = step.drain_token_count.value_or(drain_token_count_);
     progress_time_ = loop_.GetTime();
   }
   if (step.record == record) return;
@@ -244,7 +249,7 @@ Status RolloutController::ExtendReply(const station::ReportingBoard& reporting_b
   const admin::RolloutBoard state = CompareBoard(*board);
   const bool needs_files = state.is_outdated && state.rejection_reason.empty();
   reply.set_is_confirmed(AreNodesWorking(*board));
-  if (needs_files || board->is_starting) reply.set_is_settled(false);
+  if (needs_files || board->is_on_trial) reply.set_is_settled(false);
   if (!needs_files || !reply.nodes_to_install().empty() ||
       !admin::MayInstallFiles(record.rollout, state, FormatOwnStatus(),
                               log_.GetStationStatus().maintenance.is_drained)) {

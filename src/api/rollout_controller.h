@@ -59,6 +59,7 @@ class RolloutController {
   std::map<std::string, FilesCheck> files_checks_;  // By node.
   station::SpecRecord planned_record_;              // Of the last step.
   std::set<std::string> awaited_texts_;  // Of the steps since `planned_record_` last changed.
+  uint64_t drain_token_count_ = 0;       // Of the last step that had one.
   TimePoint progress_time_;              // Of the last step that satisfied IsProgress.
   bool owns_coordinator_drain_ = false;
   bool is_writing_ = false;

@@ -99,7 +99,7 @@ void SpecReplica::AdoptRecord(const station::SpecRecord& record) {
 }
 
 station::SpecRecord SpecReplica::MergeLocalRecord(const station::SpecRecord& stored) const {
-  station::SpecRecord record = station::FastForwardSpec(stored, local_record_);
+  station::SpecRecord record = station::MergeSpecCopy(stored, local_record_);
   for (const std::string& digest : local_record_.retired_key_digests) {
     if (digest != record.content.api_key_digest) record.retired_key_digests.insert(digest);
   }
@@ -108,9 +108,12 @@ station::SpecRecord SpecReplica::MergeLocalRecord(const station::SpecRecord& sto
   // `codedlm enroll` can record a change that the station's boards cannot take one at a time.
   const auto previous = station::ParseSpecText(stored.content.station_toml);
   const auto spec = station::ParseSpecText(record.content.station_toml);
-  record.rollout.is_all_at_once |=
-      previous.IsOk() && spec.IsOk() &&
-      (admin::ChangesCode(*previous, *spec) || admin::ChangesAddresses(*previous, *spec));
+  if (!previous.IsOk() || !spec.IsOk()) return record;
+  const bool changes_addresses = admin::ChangesAddresses(*previous, *spec);
+  record.rollout.is_all_at_once |= changes_addresses || admin::ChangesCode(*previous, *spec);
+  // The boards may have left the former addresses' subnet, where a rollback would cut them off.
+  if (changes_addresses && stored.rollout.previous_toml.empty())
+    record.rollout.previous_toml.clear();
   return record;
 }
 
@@ -138,6 +141,7 @@ coordinator::SpecUpdate SpecReplica::ConvertUpdate(Update update) const {
     DiscardFormerCodeChanges(stored, record, maintenance);
     if (record.rollout.owns_station_drain != stored.rollout.owns_station_drain) {
       maintenance.is_drained = record.rollout.owns_station_drain;
+      maintenance.is_upgrade_drain = false;
     }
     text = FormatJson(station::FormatSpecRecord(record));
     return {};

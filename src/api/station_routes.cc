@@ -33,7 +33,7 @@ Status CheckReadiness(const ApiContext& context, const coordinator::StationStatu
   CODEDLM_RETURN_IF_ERROR(CheckStationModel(context.options.models->GetCurrentModel(), status));
   if (status.is_coordinator_drained) return {StatusCode::kUnavailable, coordinator::kDrainedReason};
   if (!status.stream_error.empty()) return {StatusCode::kUnavailable, status.stream_error};
-  if (status.pause_reason.empty()) return {};
+  if (status.pause_reason.empty()) return CheckStoreConfirmation(context.options, status);
   return {StatusCode::kUnavailable, status.pause_reason};
 }
 
@@ -46,7 +46,7 @@ net::HttpResponse ReportMetrics(const ApiContext& context) {
   const coordinator::StationStatus status = context.log.GetStationStatus();
   return {200,
           {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
-          FormatMetrics(status, AssessHealth(context.options.config, status),
+          FormatMetrics(status, AssessHealth(context.options, status),
                         CheckReadiness(context, status).IsOk())};
 }
 

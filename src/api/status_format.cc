@@ -87,6 +87,7 @@ Json FormatCoordinator(const station::CoordinatorConfig& config,
                {"is_drained", generator.impairment_reason == coordinator::kDrainedReason},
                {"is_quarantined", coordinator.is_quarantined},
                {"owned_requests", coordinator.owned_request_count},
+               {"awaited_tokens", coordinator.awaited_token_count},
                {"ready_devices", ListReadyDevices(generator)},
                {"requests_waiting_for_memory", generator.waiting_job_count},
                {"cache_blocks", generator.session_block_count},
@@ -142,23 +143,37 @@ std::string GetCoordinatorUrl(const station::CoordinatorConfig& config, uint32_t
   return net::FormatServerUrl({config.use_https, {address.host, address.api_port}});
 }
 
-coordinator::StationHealth AssessHealth(const station::CoordinatorConfig& config,
+// A station that has re-encoded or has excluded its liars answers with fewer devices.
+Status CheckStoreConfirmation(const ApiOptions& options, const coordinator::StationStatus& status) {
+  const station::CoordinatorConfig& config = options.config;
+  const auto excluded_count = static_cast<uint32_t>(
+      std::ranges::count_if(status.slots, [](const auto& slot) { return slot.is_excluded; }));
+  return options.check_store_witnesses(
+      status.maintenance.GetDataShardCount(config.device_count, config.data_shard_count) +
+      config.max_faulty_count - std::min(config.max_faulty_count, excluded_count));
+}
+
+coordinator::StationHealth AssessHealth(const ApiOptions& options,
                                         const coordinator::StationStatus& status) {
+  const station::CoordinatorConfig& config = options.config;
   coordinator::StationHealth health = AssessHealth(
       status,
       *coding::Code::Create(config.device_count, config.data_shard_count, config.max_faulty_count),
       config.shared_board_count);
+  if (const Status confirmation = CheckStoreConfirmation(options, status); !confirmation.IsOk()) {
+    health.reasons.push_back({"store_unconfirmed", "", confirmation.GetMessage()});
+    health.level = coordinator::HealthLevel::kPaused;
+  }
   CheckCertificateExpiry(std::time(nullptr), health);
   return health;
 }
 
-proto::HealthSummary SummarizeStation(const station::CoordinatorConfig& config,
-                                      const std::string& model_name,
+proto::HealthSummary SummarizeStation(const ApiOptions& options, const std::string& model_name,
                                       const coordinator::StationStatus& status) {
   proto::HealthSummary summary =
-      coordinator::MakeHealthSummary(status, AssessHealth(config, status));
+      coordinator::MakeHealthSummary(status, AssessHealth(options, status));
   summary.set_model_name(model_name);
-  summary.set_url(GetCoordinatorUrl(config, config.id));
+  summary.set_url(GetCoordinatorUrl(options.config, options.config.id));
   return summary;
 }
 
@@ -198,6 +213,7 @@ Json FormatStatus(const ApiOptions& options, const AdmissionPolicy& policy,
       {"requests",
        {{"queued", status.queued_request_count},
         {"running", status.running_request_count},
+        {"running_tokens", status.running_token_count},
         {"unread", status.unread_request_count},
         {"retained", status.retained_request_count}}},
       {"audits",
@@ -208,7 +224,7 @@ Json FormatStatus(const ApiOptions& options, const AdmissionPolicy& policy,
       {"coordinators", Json::array()},
       {"peers", Json::array()},
       {"exclusions", Json::array()}};
-  const coordinator::StationHealth health = AssessHealth(config, status);
+  const coordinator::StationHealth health = AssessHealth(options, status);
   body.update(FormatHealth(health, request));
   body["remediation"] = FormatRemediation(options, policy, state, health.device_margin);
   for (size_t slot = 0; slot < status.devices.size(); ++slot) {

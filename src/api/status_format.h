@@ -23,12 +23,14 @@ inline constexpr std::array<std::string_view, 6> kCoordinatorStateNames = {
 // Returns the base URL of a coordinator's API.
 std::string GetCoordinatorUrl(const station::CoordinatorConfig& config, uint32_t coordinator_id);
 
-coordinator::StationHealth AssessHealth(const station::CoordinatorConfig& config,
+// Fails while users are refused because too few devices have confirmed the store's start.
+Status CheckStoreConfirmation(const ApiOptions& options, const coordinator::StationStatus& status);
+
+coordinator::StationHealth AssessHealth(const ApiOptions& options,
                                         const coordinator::StationStatus& status);
 
 // Returns what this coordinator tells peer stations.
-proto::HealthSummary SummarizeStation(const station::CoordinatorConfig& config,
-                                      const std::string& model_name,
+proto::HealthSummary SummarizeStation(const ApiOptions& options, const std::string& model_name,
                                       const coordinator::StationStatus& status);
 
 Json FormatHealthReasons(const std::vector<coordinator::HealthReason>& reasons);

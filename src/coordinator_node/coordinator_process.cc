@@ -124,14 +124,14 @@ coordinator::RemediationController::Options MakeRemediationOptions(
           .plan_takeover = std::bind_front(&api::ApiServer::PlanTakeover, &api)};
 }
 
-proto::HealthSummary SummarizeOwnStation(const station::CoordinatorConfig& config,
+proto::HealthSummary SummarizeOwnStation(const api::ApiOptions& options,
                                          const coordinator::SharedModel& model,
                                          const coordinator::RequestLog& log,
                                          const FleetNode* fleet) {
   proto::HealthSummary summary =
-      api::SummarizeStation(config, model ? model->name : "", log.GetStationStatus());
+      api::SummarizeStation(options, model ? model->name : "", log.GetStationStatus());
   if (fleet == nullptr) return summary;
-  api::DescribeClientAccess(config, fleet->GetStationName(), summary);
+  api::DescribeClientAccess(options.config, fleet->GetStationName(), summary);
   if (model) summary.set_model_digest(std::string(ViewText(model->digest)));
   return summary;
 }
@@ -234,12 +234,13 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
     control_loop.StopLoop();
   }));
 
+  api::ApiOptions api_options = MakeApiOptions(config, *models, evidence, *store);
   coordinator::HealthExchange health(
-      control_loop, channels.GetChannel(kHealthChannel), config.coordinators.size(),
-      [&] { return SummarizeOwnStation(config, models->GetCurrentModel(), *log, fleet.get()); });
+      control_loop, channels.GetChannel(kHealthChannel), config.coordinators.size(), [&] {
+        return SummarizeOwnStation(api_options, models->GetCurrentModel(), *log, fleet.get());
+      });
   if (fleet) fleet->ConnectStation(*log, health);
 
-  api::ApiOptions api_options = MakeApiOptions(config, *models, evidence, *store);
   api_options.gate = gate;
   CODEDLM_ASSIGN_OR_RETURN(const auto authority,
                            station::ReadCertificate(config.credentials.coordinator_ca_file));
@@ -249,8 +250,7 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
     if (log->CheckStoreAccess().IsOk()) store->SaveGenerations(ListCoordinatorGenerations(*log));
   });
   api_options.list_fleet_members = [&] { return health.ListMembers(); };
-  CODEDLM_ASSIGN_OR_RETURN(const auto api,
-                           api::ApiServer::Start(control_loop, *log, std::move(api_options)));
+  CODEDLM_ASSIGN_OR_RETURN(const auto api, api::ApiServer::Start(control_loop, *log, api_options));
   running_api = api.get();
   const coordinator::RemediationController remediation(
       MakeRemediationOptions(config, *models, *api), control_loop, *log);

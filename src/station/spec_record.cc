@@ -82,6 +82,8 @@ Result<SpecRecord> MakeNextSpec(const SpecRecord& parent, SpecContent content) {
   record.content = std::move(content);
   record.rollback_reason.clear();
   record.stalled_boards.clear();
+  record.rollout.settled_coordinator_ids.clear();
+  record.needs_rollout = false;
   record.revision = ComputeRevision(record);
   return record;
 }
@@ -92,6 +94,7 @@ SpecRecord MakeRollbackSpec(const SpecRecord& failed, std::string reason) {
   SpecRecord record = *MakeNextSpec(failed, std::move(content));
   record.rollout.previous_toml.clear();
   record.rollback_reason = std::move(reason);
+  record.needs_rollout = failed.needs_rollout;
   return record;
 }
 
@@ -108,10 +111,26 @@ SpecRecord FastForwardSpec(const SpecRecord& current, const SpecRecord& candidat
   return record;
 }
 
+SpecRecord MergeSpecCopy(const SpecRecord& stored, const SpecRecord& copy) {
+  SpecRecord record = FastForwardSpec(stored, copy);
+  if (record.revision == stored.revision) return record;
+  record.rollout.settled_coordinator_ids.clear();
+  if (!std::exchange(record.needs_rollout, false)) return record;
+  record.rollout.is_all_at_once = true;
+  if (record.rollout.previous_toml.empty() && record.rollback_reason.empty() &&
+      record.content.station_toml != stored.content.station_toml) {
+    record.rollout.previous_toml = stored.content.station_toml;
+  }
+  return record;
+}
+
 Json FormatSpecRecord(const SpecRecord& record) {
   Json json = record;
   json["version"] = kSpecRecordVersion;
   if (!record.stalled_boards.empty()) json["stalled_boards"] = record.stalled_boards;
+  if (record.needs_rollout) json["needs_rollout"] = true;
+  if (const auto& ids = record.rollout.settled_coordinator_ids; !ids.empty())
+    json["rollout"]["settled_coordinator_ids"] = ids;
   return json;
 }
 
@@ -125,6 +144,9 @@ Result<SpecRecord> ParseSpecRecord(std::string_view text) {
   try {
     auto record = json.get<SpecRecord>();
     record.stalled_boards = json.value("stalled_boards", record.stalled_boards);
+    record.needs_rollout = json.value("needs_rollout", false);
+    record.rollout.settled_coordinator_ids =
+        json.at("rollout").value("settled_coordinator_ids", std::set<uint32_t>());
     if (record.revision == ComputeRevision(record) &&
         !record.retired_key_digests.contains(record.content.api_key_digest)) {
       return record;

@@ -41,6 +41,8 @@ struct RolloutState {
   uint32_t draining_answer_count = 0;     // Those that still wait on it. A change is progress.
   std::set<std::string> released_boards;  // These may install their files and restart.
   std::set<std::string> serving_nodes;    // Of those boards, at their release.
+  // The coordinators that hear no board for some node, and otherwise have nothing to wait for.
+  std::set<uint32_t> settled_coordinator_ids;
 };
 
 struct SpecRecord {
@@ -57,6 +59,8 @@ struct SpecRecord {
   std::string rollback_reason;                  // Empty unless this generation undoes its parent.
   uint32_t timeout_seconds = kDefaultRolloutTimeoutSeconds;  // For each step of a rollout.
   RolloutState rollout;
+  // An update without the store has made this generation, so MergeSpecCopy starts its rollout.
+  bool needs_rollout = false;
   // The devices' boards on which this generation's rollout has timed out. Only the store has them.
   std::set<std::string> stalled_boards;
 };
@@ -74,6 +78,8 @@ SpecRecord MakeRollbackSpec(const SpecRecord& failed, std::string reason);
 // copy can advance the store, and an outdated or diverged copy changes nothing. The result has the
 // rollout of `current`.
 SpecRecord FastForwardSpec(const SpecRecord& current, const SpecRecord& candidate);
+// As FastForwardSpec, for the store's record. Starts the rollout that `copy` needs, all at once.
+SpecRecord MergeSpecCopy(const SpecRecord& stored, const SpecRecord& copy);
 
 Json FormatSpecRecord(const SpecRecord& record);
 Result<SpecRecord> ParseSpecRecord(std::string_view text);

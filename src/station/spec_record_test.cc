@@ -1,7 +1,6 @@
 #include "station/spec_record.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -21,13 +20,25 @@ SpecRecord MakeChild(const SpecRecord& parent, const std::string& toml, const st
 }
 
 // An update without the store reaches the store only through the coordinators' files.
-TEST(SpecRecordTest, KnownIssueUpdateWithoutTheStoreIsCommittedWithoutItsRollout) {
+TEST(SpecRecordTest, CopyFromAnUpdateWithoutTheStoreStartsItsRolloutOnce) {
+  const auto merge_copy = [](const SpecRecord& stored, const SpecRecord& record) {
+    return MergeSpecCopy(stored, *ParseSpecRecord(FormatSpecCopy(record)));
+  };
   const SpecRecord stored = MakeChild({}, "working", "key");
-  const SpecRecord planned = MakeChild(stored, "broken", "key");
-  ASSERT_EQ(planned.rollout.previous_toml, "working");
-  const SpecRecord committed = FastForwardSpec(stored, *ParseSpecRecord(FormatSpecCopy(planned)));
-  ASSERT_EQ(committed.revision, planned.revision);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(committed.rollout.previous_toml, "working"), "previous_toml");
+  SpecRecord planned = MakeChild(stored, "broken", "key");
+  EXPECT_EQ(merge_copy(stored, planned).rollout, RolloutState());
+
+  planned.needs_rollout = true;
+  SpecRecord committed = merge_copy(stored, planned);
+  EXPECT_EQ(committed.revision, planned.revision);
+  EXPECT_EQ(committed.rollout, (RolloutState{.previous_toml = "working", .is_all_at_once = true}));
+  const SpecRecord rollback = MakeRollbackSpec(planned, "reason");
+  EXPECT_EQ(merge_copy(stored, rollback).rollout, RolloutState{.is_all_at_once = true});
+
+  // Neither an old card nor a restored store repeats a rollout that has ended.
+  committed.rollout = {};
+  EXPECT_EQ(merge_copy(committed, planned), committed);
+  EXPECT_EQ(merge_copy(stored, committed).rollout, RolloutState());
 }
 
 TEST(SpecRecordTest, RollbackIsANewGenerationWithTheLastWorkingConfigurationAndTheLatestKey) {

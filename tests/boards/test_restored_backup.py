@@ -19,7 +19,7 @@ def fetch_status_code(client, path):
 
 @pytest.fixture(scope="module")
 def status_codes(tmp_path_factory, tiny_model):
-    """Returns what the restored store answers to a revoked and to a replaced key."""
+    """Returns what the restored store answers to a revoked and a replaced key, and its health."""
     with open_board_network(tmp_path_factory.mktemp("backup"), tiny_model) as network:
         [board] = network.set_up_minimal_station(1)
         administrator = network.connect_client()
@@ -39,6 +39,7 @@ def status_codes(tmp_path_factory, tiny_model):
         return {
             "user": fetch_status_code(user, "/v1/requests"),
             "administrator": fetch_status_code(administrator, "/v1/requests"),
+            "health_reasons": administrator.fetch_json("/v1/status")["health_reasons"],
         }
 
 
@@ -49,6 +50,7 @@ def has_store(client):
 
 def test_restored_backup_serves_no_user_while_the_devices_are_off(status_codes):
     assert status_codes["user"] == 503
+    assert "store_unconfirmed" in [reason["code"] for reason in status_codes["health_reasons"]]
 
 
 @pytest.mark.xfail(strict=True, reason="a restored card cannot be told from a current one")

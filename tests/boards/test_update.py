@@ -207,7 +207,7 @@ def test_addresses_change_despite_an_interruption_and_a_taken_one_is_rolled_back
 
 
 def test_station_follows_its_boards_into_another_subnet(network):
-    network.set_up_minimal_station(3)
+    coordinators = network.set_up_minimal_station(3)
     request_id = network.check_answer()
     script = "address flush dev switch\naddress add 10.9.0.2/24 dev switch\n"
     run_command("ip", "-batch", "-", input_text=script)
@@ -217,6 +217,7 @@ def test_station_follows_its_boards_into_another_subnet(network):
     with pytest.raises(LoadToolError, match=r"no coordinator has the store, so .* --all-at-once"):
         network.run_on_station(*UPDATE)
     network.run_on_station(*ALL_AT_ONCE)
+    assert not any((board.directory / "trial").exists() for board in coordinators)
     network.coordinator_hosts = [
         host.replace("192.168.1.", "10.9.0.") for host in COORDINATOR_HOSTS
     ]
@@ -249,6 +250,24 @@ def test_enrolled_edit_is_rolled_back_or_applied_without_the_store(network):
     network.wait_for_states()
     assert network.connect_client().fetch_json("/v1/status")["notice"] == "Frost"
     network.check_answer()
+
+
+def test_update_without_the_store_is_rolled_back_when_the_store_returns(network):
+    first, *others = network.set_up_minimal_station(3)
+    for board in others:
+        board.switch_off()
+    client = network.connect_client()
+    wait_until(
+        lambda: not client.fetch_json("/spec-revision")["has_store"], "the store has stopped"
+    )
+    network.add_option("coordinator", BROKEN_COORDINATOR_OPTION)
+    interrupt_update(network, ALL_AT_ONCE, lambda: "absent" in first.read_config("coordinator"))
+    first.wait_for_log("reverting")
+    for board in others:
+        board.switch_on()
+    network.wait_for_states()
+    wait_until(lambda: "exited" in network.fetch_spec()["rollback_reason"], "the rollback")
+    assert BROKEN_COORDINATOR_OPTION not in network.fetch_spec()["content"]["station_toml"]
 
 
 def test_update_delivers_a_new_name_also_to_a_coordinator_that_was_off(network):

@@ -56,13 +56,12 @@ def check_upgrade(mock, command, run):
     log_file = command[2].with_name("installations")
     log_file.write_text("")
     mock.upgraded_names, mock.is_drained, mock.events = set(list_device_names(2)), False, []
-    result = last_result = run(*command[1:])
+    result = run(*command[1:])
     if result.returncode != 0:
-        last_result = subprocess.run(command, capture_output=True, text=True, check=True)
+        subprocess.run(command, capture_output=True, text=True, check=True)
     assert (mock.upgraded_names, mock.drained_ids) == (set(NODE_NAMES), set())
     assert len(log_file.read_text().split()) == 5
-    # The store does not record which command has started a drain.
-    assert mock.is_drained == ("run 'codedlm resume'" in last_result.stderr)
+    assert not mock.is_drained
     return result
 
 

@@ -48,6 +48,16 @@ def test_maintenance_state_lists_held_requests_by_their_api_ids(launch_station):
         assert replica.fetch_json("/v1/maintenance")["held_request_ids"] == [request["id"]]
 
 
+def test_drain_belongs_to_an_upgrade_until_the_operator_requests_it(launch_station):
+    replica = launch_station("--devices", 4, "-k", 2, "-f", 1).replicas[0]
+    upgrade_body = {"is_upgrade_drain": True}
+    states = [
+        replica.fetch_json("/v1/maintenance/drains/station", "POST", body)["is_upgrade_drain"]
+        for body in (upgrade_body, upgrade_body, None, upgrade_body)
+    ]
+    assert states == [True, True, False, False]
+
+
 def test_coordinator_drain_ignores_a_client_that_the_station_drain_holds(launch_station):
     station = launch_station()
     run_codedlm(station, "drain", "--station")

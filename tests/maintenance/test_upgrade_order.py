@@ -29,6 +29,8 @@ class MockStation:
         self.drained_ids = set()
         self.unavailable_ids = set()
         self.is_drained = False
+        self.is_upgrade_drain = False
+        self.has_had_upgrade_drain = False
         self.legacy_version = LEGACY_VERSION
         self.data_shard_count = 8  # With 10, no device is safe to restart.
         self.can_raise_version = True
@@ -72,11 +74,13 @@ class MockStation:
             "devices": devices,
         }
 
-    def handle_call(self, coordinator_id, method, path):
+    def handle_call(self, coordinator_id, method, path, body):
         if path == "/v1/status":
             return self.format_status(coordinator_id)
         if path.endswith("/station") and self.is_drained != (method == "POST"):
             self.is_drained = method == "POST"
+            self.is_upgrade_drain = json.loads(body or "{}").get("is_upgrade_drain", False)
+            self.has_had_upgrade_drain |= self.is_upgrade_drain
             self.events.append("drain" if self.is_drained else "resume")
         if path.endswith("/coordinator"):
             (self.drained_ids.add if method == "POST" else self.drained_ids.discard)(coordinator_id)
@@ -84,6 +88,7 @@ class MockStation:
             return {"revision": 1}
         return {
             "is_station_drained": self.is_drained,
+            "is_upgrade_drain": self.is_upgrade_drain,
             "is_coordinator_drained": coordinator_id in self.drained_ids,
             "running_requests": 0,
             "owned_requests": 0,
@@ -100,7 +105,9 @@ class MockStation:
 def make_handler(station, coordinator_id):
     class Handler(BaseHTTPRequestHandler):
         def send_reply(self):
-            body = json.dumps(station.handle_call(coordinator_id, self.command, self.path)).encode()
+            content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            reply = station.handle_call(coordinator_id, self.command, self.path, content)
+            body = json.dumps(reply).encode()
             self.send_response(200)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
@@ -165,7 +172,7 @@ def test_coordinators_precede_the_devices(station, tmp_path):
 
 def test_repeated_upgrade_ends_the_drain_of_an_interrupted_one(station, tmp_path):
     station.upgraded_names = {*COORDINATOR_NAMES, *list_device_names(1)}
-    station.is_drained = True
+    station.is_drained = station.is_upgrade_drain = True
     run_upgrade(station, tmp_path)
     assert station.events == ["resume", ["device 0"]]
 
@@ -290,7 +297,6 @@ def test_upgrade_does_not_end_an_earlier_drain_of_the_operator(station, tmp_path
     assert station.events == [["coordinator 0"], ["coordinator 1"], ["coordinator 2"]]
 
 
-@pytest.mark.xfail(strict=True, reason="the store does not say who has started a drain")
 def test_upgrade_keeps_the_operators_drain_of_a_partly_upgraded_station(station, tmp_path):
     station.upgraded_names = {*COORDINATOR_NAMES, *list_device_names(1)}
     run_drain(station, "--station")
@@ -314,6 +320,7 @@ def test_upgrade_keeps_the_operators_drain_of_a_coordinator(station, tmp_path):
     station.drained_ids = {1}
     run_upgrade(station, tmp_path)
     assert station.events == ["drain", list_device_names(0), "resume"]
+    assert station.has_had_upgrade_drain
     assert station.drained_ids == {1}
 
 

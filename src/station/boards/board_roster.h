@@ -41,6 +41,7 @@ struct ReportingBoard {
   std::string rejection_reason;
   bool has_write_error = false;
   uint32_t etcd_minor_version = 0;
+  bool is_on_trial = false;
 };
 
 // The boards that have recently reported to one enrollment server.

@@ -71,7 +71,8 @@ Status ConfigTrial::FinishRevert() {
 }
 
 void ConfigTrial::UpdateReport(TimePoint now, proto::BoardReport& report) const {
-  report.set_is_starting(IsRunning() && !IsReverting() &&
+  report.set_is_on_trial(IsRunning() && !IsReverting());
+  report.set_is_starting(report.is_on_trial() &&
                          (now < start_time_ + kStartDuration || !report.error().empty()));
   report.set_has_write_error(!unwritten_revision_.empty());
   if (report.has_write_error()) {

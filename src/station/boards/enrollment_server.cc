@@ -97,7 +97,8 @@ class HttpEnrollmentServer final : public EnrollmentServer, private net::HttpHan
                          .rejected_revision = report.rejected_revision(),
                          .rejection_reason = SanitizeReportText(report.rejection_reason()),
                          .has_write_error = report.has_write_error(),
-                         .etcd_minor_version = report.etcd_minor_version()};
+                         .etcd_minor_version = report.etcd_minor_version(),
+                         .is_on_trial = report.is_on_trial() || report.is_starting()};
     for (const proto::BoardReport::InstalledNode& node : report.nodes()) {
       CODEDLM_ASSIGN_OR_RETURN(board.nodes.emplace_back(), VerifyNode(node, board));
     }

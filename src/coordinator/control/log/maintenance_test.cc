@@ -85,6 +85,22 @@ TEST_F(MaintenanceTest, StationDrainFinishesRunningAnswersAndExpires) {
   ExpectFullAnswer(held, held_spec);
 }
 
+TEST_F(MaintenanceTest, OnlyTheOwnerAndTheReaderOfAnAnswerAwaitItsTokens) {
+  const std::string id = SubmitRequest(0, MakeSpec(2000));
+  RunFor(0.5);
+  const uint32_t owner_id = *GetLog(0).ListRequests().front().request->owner_id;
+  const uint32_t reader_id = (owner_id + 1) % 3;
+  const uint32_t other_id = (owner_id + 2) % 3;
+  OpenStream(reader_id, id);
+  const uint64_t first_count = GetLog(other_id).GetStationStatus().running_token_count;
+  RunFor(1);
+  const StationStatus status = GetLog(other_id).GetStationStatus();
+  EXPECT_GT(status.running_token_count, first_count);
+  EXPECT_EQ(status.coordinators[owner_id].awaited_token_count, status.running_token_count);
+  EXPECT_EQ(status.coordinators[reader_id].awaited_token_count, status.running_token_count);
+  EXPECT_EQ(status.coordinators[other_id].awaited_token_count, 0);
+}
+
 TEST_F(MaintenanceTest, RequestOfACancelledSwitchWaitsForItsDevices) {
   StartSwitch();
   const RequestSpec spec = MakeNextModelSpec();

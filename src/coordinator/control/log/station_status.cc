@@ -4,6 +4,7 @@
 #include <map>
 
 #include "coordinator/control/scheduling/pause_reasons.h"
+#include "coordinator/control/scheduling/reader_tracker.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -74,6 +75,35 @@ uint32_t CountSelfCheckFailures(const RequestLogOptions& options, const StationS
   return count - std::min(count, standings.contains(id) ? standings.at(id).purge_count : 0);
 }
 
+uint64_t CountComputedTokens(const RequestRecord& request, std::span<const CoordinatorView> views) {
+  const GeneratorStatus* owner = FindOwnerStatus(request, views);
+  const JobProgress* job = owner != nullptr ? owner->FindPrefillingJob(request.id) : nullptr;
+  if (job != nullptr) return job->computed_token_count;
+  return request.answer.empty() ? 0 : request.spec.prompt.size() + request.answer.size();
+}
+
+// The reader of a queued request waits for all running requests.
+void CountTokens(const StationState& state, std::span<const CoordinatorView> views,
+                 StationStatus& status) {
+  std::vector<bool> has_queued_reader(views.size());
+  for (const auto& [order, entry] : state.GetActiveRequests()) {
+    const RequestRecord& request = *entry->record;
+    if (request.IsFinished() || request.IsHeldByDrain(state.GetMaintenance())) continue;
+    const uint64_t token_count = request.owner_id ? CountComputedTokens(request, views) : 0;
+    status.running_token_count += token_count;
+    const uint32_t hash = HashRequestId(request.id);
+    for (uint32_t id = 0; id < views.size(); ++id) {
+      if (request.owner_id != id && !views[id].HasReader(hash)) continue;
+      status.coordinators[id].awaited_token_count += token_count;
+      if (!request.owner_id) has_queued_reader[id] = true;
+    }
+  }
+  for (uint32_t id = 0; id < views.size(); ++id) {
+    if (has_queued_reader[id])
+      status.coordinators[id].awaited_token_count = status.running_token_count;
+  }
+}
+
 void CountActiveRequest(const RequestRecord& request, const MaintenanceRecord& maintenance,
                         std::span<const CoordinatorView> views, StationStatus& status) {
   const bool is_held = !FindMaintenanceReason(request, maintenance, views).empty();
@@ -110,6 +140,7 @@ StationStatus BuildStationStatus(const RequestLogOptions& options, const Station
   }
   for (const auto& [order, entry] : state.GetActiveRequests())
     CountActiveRequest(*entry->record, state.GetMaintenance(), views, status);
+  CountTokens(state, views, status);
   for (const AdmissionRecord& admission : state.GetAdmissions()) {
     if (!admission.is_coordinator || admission.node_id >= views.size()) continue;
     uint32_t& generation = status.coordinators[admission.node_id].generation;

@@ -57,6 +57,7 @@ struct MaintenanceRecord {
   std::vector<CodeChange> code_changes;  // The latest few, oldest first.
   // From a CodeChange until a coordinator can finish rounds with that code.
   bool is_reencoding = false;
+  bool is_upgrade_drain = false;  // Only `codedlm upgrade` has requested the latest drain.
 };
 
 }  // namespace codedlm::coordinator

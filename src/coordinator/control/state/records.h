@@ -191,6 +191,8 @@ struct CoordinatorReport {
   std::string reason;      // Why a coordinator that is alive is not kReady.
   Digest model_digest{};   // Zero while kUnavailable.
   uint32_t owned_request_count = 0;
+  // The part of StationStatus::running_token_count that a drain of this coordinator waits for.
+  uint64_t awaited_token_count = 0;
   uint32_t self_check_failure_count = 0;  // Also known while kUnavailable.
   bool is_quarantined = false;            // Also known while kUnavailable.
   uint32_t generation = 0;                // Of its latest admission. Set only in a StationStatus.
@@ -215,6 +217,7 @@ struct StationStatus {
   std::string write_error;   // Empty unless this coordinator's latest write to the store failed.
   uint32_t queued_request_count = 0;
   uint32_t running_request_count = 0;
+  uint64_t running_token_count = 0;     // The computed ones of their prompts and answers.
   uint32_t unread_request_count = 0;    // Of the queued and running ones.
   uint32_t retained_request_count = 0;  // Finished, and still readable.
   LogCounters counters;

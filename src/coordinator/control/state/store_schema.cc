@@ -542,6 +542,7 @@ store::Transaction::Put EncodeMaintenance(const MaintenanceRecord& record) {
     stored.set_created_unix_seconds(change.created_unix_seconds);
   }
   value.set_is_reencoding(record.is_reencoding);
+  value.set_is_upgrade_drain(record.is_upgrade_drain);
   return EncodeValue(kMaintenanceKey, value);
 }
 
@@ -564,7 +565,8 @@ Result<MaintenanceRecord> DecodeMaintenance(const store::KeyChange& change) {
                            value.drain_count(),
                            value.installation_error(),
                            std::move(code_changes),
-                           value.is_reencoding()};
+                           value.is_reencoding(),
+                           value.is_upgrade_drain()};
 }
 
 }  // namespace codedlm::coordinator
