@@ -6,6 +6,7 @@
 
 #include "admin/drain.h"
 #include "admin/progress_wait.h"
+#include "client/terminal_text.h"
 #include "model/model_file.h"
 
 namespace codedlm::admin {
@@ -18,6 +19,31 @@ constexpr Duration kTargetFragmentTime = std::chrono::seconds(1);
 constexpr Duration kUploadReportInterval = std::chrono::seconds(10);
 // The time for a board's restart. The upload then starts again on another coordinator.
 constexpr Duration kMaxReceiverOutage = std::chrono::minutes(2);
+// Once the station serves the model, the command waits no longer for nodes that make no progress.
+constexpr Duration kMaxNodeStallTime = std::chrono::minutes(1);
+
+// Without the store, a coordinator does not learn of an installation.
+bool FollowsStore(const Json& coordinator) {
+  return coordinator.at("state") != "unavailable" && coordinator.at("state") != "recovering";
+}
+
+// Returns a line for each node that runs, but does not serve.
+std::string DescribePendingNodes(const Json& status) {
+  std::string text;
+  for (const StatusNode node : ListStatusNodes(status)) {
+    const Json& entry = node.GetEntry(status);
+    const std::string state = node.GetState(status);
+    if (node.is_coordinator && state != "unavailable" && !node.IsServing(status)) {
+      text += fmt::format("\n{} does not serve it yet: {}", node.GetName(),
+                          client::ReplaceControlCharacters(client::GetText(entry, "reason")));
+    } else if (state == "rebuilding") {
+      text += fmt::format(
+          "\n{} does not serve it yet: it has {} of {} shards, and its log names the cause",
+          node.GetName(), entry.at("loaded_shards").dump(), entry.at("total_shards").dump());
+    }
+  }
+  return text;
+}
 
 class ModelInstaller {
  public:
@@ -28,7 +54,8 @@ class ModelInstaller {
         digest_(FormatHex(model.GetDigest())),
         path_("/v1/maintenance/models/" + digest_),
         total_bytes_(total_bytes),
-        receiver_timeout_(std::min(kMaxReceiverOutage, timeout / 2)) {}
+        receiver_timeout_(std::min(kMaxReceiverOutage, timeout / 2)),
+        stall_timeout_(std::min(kMaxNodeStallTime, timeout / 2)) {}
 
   // As the `poll` of WaitForCompletion.
   Result<std::string> AdvanceInstallation() {
@@ -61,9 +88,7 @@ class ModelInstaller {
                                AdvanceUpload(coordinators, state.at("coordinator_id")));
       if (!text.empty()) return text;
     }
-    if (std::string text = DescribeCopies(coordinators); !text.empty()) return text;
-    if (!is_committed) return std::string("waiting for a majority of the coordinators");
-    return DescribeSwitch(state);
+    return DescribeProgress(state, is_committed);
   }
 
   const std::string& GetReport() const { return report_; }
@@ -85,7 +110,7 @@ class ModelInstaller {
   // Returns an empty text unless the coordinator's report belongs to this installation.
   std::string GetCopyState(const Json& coordinator) const {
     const Json& copy = coordinator.at("copy");
-    const bool is_current = coordinator.at("state") != "unavailable" && !copy.is_null() &&
+    const bool is_current = FollowsStore(coordinator) && !copy.is_null() &&
                             copy.at("digest") == digest_ &&
                             copy.at("installation_count") >= installation_count_;
     return is_current ? client::GetText(copy, "state") : "";
@@ -112,7 +137,7 @@ class ModelInstaller {
   bool MayHaveLongestCopy(const Json& coordinator) const {
     if (GetCopyOffset(coordinator) >= 0) return false;
     if (receiver_id_) return coordinator.at("id") == *receiver_id_;
-    return coordinator.at("state") != "unavailable" && !IsPreparingOtherModel(coordinator);
+    return FollowsStore(coordinator) && !IsPreparingOtherModel(coordinator);
   }
 
   // Continues the longest partial copy. Returns an empty text if no coordinator expects a chunk.
@@ -165,7 +190,7 @@ class ModelInstaller {
     std::vector<std::string> parts;
     for (const Json& coordinator : coordinators) {
       const std::string state = GetCopyState(coordinator);
-      if (coordinator.at("state") == "unavailable" || state == "ready") continue;
+      if (!FollowsStore(coordinator) || state == "ready") continue;
       std::string text = state == "checking" ? "checks the model" : "has not started to copy";
       if (state == "copying") {
         text = "has " + FormatByteProgress(coordinator.at("copy").at("copied_bytes"));
@@ -179,17 +204,40 @@ class ModelInstaller {
     return fmt::format("{}", fmt::join(parts, "; "));
   }
 
-  Result<std::string> DescribeSwitch(const Json& state) {
-    if (const Json& count = state.at("former_model_requests"); count != 0) {
-      if (state.at("is_station_drained") == false || state.at("running_requests") != 0) {
-        return fmt::format("draining: {} requests of the former model remain", count.dump());
-      }
-      report_ = fmt::format(
-          "The station has {} (digest {}), but is drained. After 'codedlm resume', it answers {} "
-          "waiting requests with the former model, and then switches. Uploaded {}.",
-          model_.GetIndex().name, digest_, count.dump(), FormatByteProgress(uploaded_bytes_));
-      return std::string();
+  // After the upload.
+  Result<std::string> DescribeProgress(const Json& state, bool is_committed) {
+    const Json& coordinators = state.at("coordinators");
+    const bool awaits_switch = state.at("former_model_requests") != 0;
+    if (std::string text = DescribeCopies(coordinators); !text.empty()) {
+      return awaits_switch ? text + FormatTokenProgress(GetMember(state, "running_tokens")) : text;
     }
+    const auto ready_count = std::ranges::count_if(coordinators, [this](const Json& coordinator) {
+      return GetCopyState(coordinator) == "ready";
+    });
+    if (!is_committed && (!awaits_switch || ready_count <= std::ssize(coordinators) / 2))
+      return std::string("waiting for a majority of the coordinators");
+    return awaits_switch ? DescribeFormerRequests(state, is_committed) : DescribeSwitch(state);
+  }
+
+  // Without `is_committed`, the requests precede the switch of an earlier installation.
+  std::string DescribeFormerRequests(const Json& state, bool is_committed) {
+    const std::string count = state.at("former_model_requests").dump();
+    if (state.at("is_station_drained") == false || state.at("running_requests") != 0) {
+      return fmt::format("draining: {} requests of the former model remain{}", count,
+                         FormatTokenProgress(GetMember(state, "running_tokens")));
+    }
+    report_ = fmt::format(
+        "The station has {} (digest {}), but is drained. After 'codedlm resume', it answers {} "
+        "waiting requests with the former model, {}and then switches. Uploaded {}.",
+        model_.GetIndex().name, digest_, count,
+        is_committed
+            ? ""
+            : "finishes the earlier installation, whose model new requests get meanwhile, ",
+        FormatByteProgress(uploaded_bytes_));
+    return {};
+  }
+
+  Result<std::string> DescribeSwitch(const Json& state) {
     CODEDLM_ASSIGN_OR_RETURN(const Json status, client_.FetchJson({.path = "/v1/status"}));
     const auto count_nodes = [&](const char* role, std::string_view name) {
       return std::ranges::count_if(status.at(role), [&](const Json& node) {
@@ -203,17 +251,24 @@ class ModelInstaller {
     const auto serving_count =
         count_nodes("coordinators", "ready") + count_nodes("coordinators", "impaired");
     const auto coordinator_count = std::ssize(status.at("coordinators"));
-    if (state.at("is_switching_model") == true || count_nodes("devices", "rebuilding") > 0 ||
-        serving_count + count_nodes("coordinators", "unavailable") < coordinator_count) {
+    const bool is_serving = state.at("is_switching_model") == false && serving_count > 0;
+    const std::string pending_nodes = DescribePendingNodes(status);
+    const TimePoint time = std::chrono::steady_clock::now();
+    if (!is_serving || shard_count > max_shard_count_) {
+      max_shard_count_ = shard_count;
+      stall_start_time_.reset();
+    }
+    if (is_serving && !stall_start_time_) stall_start_time_ = time;
+    if (!is_serving || (!pending_nodes.empty() && time - *stall_start_time_ < stall_timeout_)) {
       return fmt::format("switching: {} of {} devices are ready, and {} shards are loaded",
                          count_nodes("devices", "ready"), status.at("devices").size(), shard_count);
     }
     report_ = fmt::format(
         "The station serves {} (digest {}) with {} of {} coordinators and {} of {} devices. "
-        "Uploaded {}.",
+        "Uploaded {}.{}",
         model_.GetIndex().name, digest_, serving_count, coordinator_count,
         count_nodes("devices", "ready"), status.at("devices").size(),
-        FormatByteProgress(uploaded_bytes_));
+        FormatByteProgress(uploaded_bytes_), pending_nodes);
     return std::string();
   }
 
@@ -223,6 +278,9 @@ class ModelInstaller {
   std::string path_;
   uint64_t total_bytes_;
   Duration receiver_timeout_;
+  Duration stall_timeout_;
+  uint64_t max_shard_count_ = 0;  // Of all devices, since the station serves the model.
+  std::optional<TimePoint> stall_start_time_;                 // When that count was reached.
   std::optional<size_t> receiver_id_;                         // Of the last upload.
   TimePoint upload_time_ = std::chrono::steady_clock::now();  // The end of the last upload.
   uint64_t uploaded_bytes_ = 0;

@@ -3,8 +3,8 @@
 import re
 import shutil
 import subprocess
+import time
 
-import pytest
 from board_network import (
     APPROVAL,
     COORDINATOR_HOSTS,
@@ -14,29 +14,13 @@ from board_network import (
     requires_root,
 )
 
+from api_support import collect_stream
 from clock_offset import make_clock_launcher
-from load_tool.errors import LoadToolError
+from load_tool.checker import compute_reference_answers
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
 
 pytestmark = requires_root
-
-
-class KnownIssueError(Exception):
-    """Tells the expected failure of a test from a failure of its set-up."""
-
-
-def mark_known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=KnownIssueError, reason=reason)
-
-
-def install_model(network, model, stalled_text):
-    try:
-        network.run_on_station("model", "install", model, "--timeout-seconds", 8)
-    except LoadToolError as error:
-        if re.search(f"no progress for 8 s: .*{stalled_text}", str(error)):
-            raise KnownIssueError from error
-        raise
 
 
 def test_recovery_with_a_lagging_clock_issues_a_higher_generation(network):
@@ -103,48 +87,76 @@ def test_former_reencoding_does_not_override_a_later_change_of_k(network):
     assert fetch_data_shard_count() == 2
 
 
-@mark_known_issue("a drain counts requests, not tokens, as its progress")
 def test_answer_that_outlasts_the_timeout_causes_no_rollback(network):
     network.set_up_minimal_station(1)
     body = {"prompt": "Maize", "max_tokens": 8000, "ignore_eos": True, "stream": True}
     network.add_option("coordinator", "notice = 'Frost'")
-    command = [get_binary_path(), *UPDATE, "--all-at-once", "--timeout-seconds", "1"]
-    with network.connect_client().send_request("POST", "/v1/completions", body) as response:
+    timeout_s = 5
+    command = [get_binary_path(), *UPDATE, "--all-at-once", "--timeout-seconds", str(timeout_s)]
+    client = network.connect_client()
+    with client.send_request("POST", "/v1/completions", body) as response:
         while b"choices" not in response.readline():
             pass
         with subprocess.Popen([*command, "--directory", network.directory / STATION]) as update:
             try:
-                reason = wait_until(lambda: network.fetch_spec()["rollback_reason"], "a rollback")
+                wait_until(
+                    lambda: client.fetch_json("/v1/maintenance")["is_station_drained"], "the drain"
+                )
+                deadline = time.monotonic() + timeout_s + 1
+                while time.monotonic() < deadline:
+                    assert b"[DONE]" not in response.readline()
+                assert network.fetch_spec()["rollback_reason"] == ""
             finally:
                 update.kill()
-    if "requests run" in reason:
-        raise KnownIssueError(reason)
 
 
-@mark_known_issue("the switch to the next model waits for the held request")
 def test_model_change_can_be_undone_in_a_drained_station(network, other_model):
     network.set_up_minimal_station(1)
+    client = network.connect_client()
     network.run_on_station("model", "install", "model")
+    first_digest = client.fetch_json("/v1/maintenance")["model_digest"]
     network.run_on_station("drain", "--station")
-    body = {"prompt": "Maize", "max_tokens": 16, "stream": True}
-    with network.connect_client().send_request("POST", "/v1/completions", body) as response:
-        assert response.status == 200
-    network.run_on_station("model", "install", other_model)
-    install_model(network, "model", "has not started to copy")
+    body = {
+        "prompt": "Maize",
+        "max_tokens": 16,
+        "seed": 1,
+        "stream": True,
+        "return_token_ids": True,
+    }
+    with client.send_request("POST", "/v1/completions", body) as first_response:
+        network.run_on_station("model", "install", other_model)
+        with client.send_request("POST", "/v1/completions", body) as second_response:
+            output = network.run_on_station("model", "install", "model", "--timeout-seconds", 60)
+            assert "finishes the earlier installation" in output
+            network.run_on_station("resume")
+            for model, response in (
+                (network.model, first_response),
+                (other_model, second_response),
+            ):
+                assert [collect_stream(response).token_ids] == compute_reference_answers(
+                    model, [body]
+                )
+    wait_until(
+        lambda: client.fetch_json("/v1/maintenance")["model_digest"] == first_digest,
+        "the station has returned to the first model",
+    )
+    network.check_answer()
 
 
-@mark_known_issue("an installation waits for every coordinator that runs")
 def test_coordinator_with_a_read_only_card_blocks_no_model(network, other_model):
     board = network.set_up_minimal_station(3)[2]
     board.switch_off()
     network.wait_for_states({"coordinator-2": "unavailable"})
     board.switch_on("read-only")
     network.wait_for_states({"coordinator-2": "recovering"})
-    install_model(network, other_model, "coordinator 2")
+    output = network.run_on_station("model", "install", other_model, "--timeout-seconds", 16)
+    assert "coordinator 2 does not serve it yet" in output
+    network.model = other_model
+    network.check_answer()
 
 
-@mark_known_issue("the agent removes only an address that it has added")
-def test_replaced_coordinator_releases_a_static_address(network):
+def replace_static_coordinator(network):
+    """Returns the broken board, whose only address is that of coordinator 1, and its successor."""
     network.create_station(*ONE_DEVICE, coordinator_count=2)
     _, board = (
         network.add_board(serial, host).switch_on()
@@ -154,13 +166,31 @@ def test_replaced_coordinator_releases_a_static_address(network):
     network.run_on_station("station", "setup", "--yes")
     network.wait_for_states()
     board.break_down()
-    network.add_board("spare").switch_on()
+    spare = network.add_board("spare").switch_on()
     network.wait_for_pending("spare")
     network.wait_for_states({"coordinator-1": "unavailable"})
     network.run_on_station(*APPROVAL, 1)
     network.wait_for_states()
+    return board, spare
+
+
+def test_replaced_coordinator_releases_a_static_address(network):
+    board, _ = replace_static_coordinator(network)
     board.set_link("up")
     board.switch_on()
-    wait_until(lambda: not (board.directory / "coordinator").exists(), "the board is blank")
-    if COORDINATOR_HOSTS[1] in board.list_addresses():
-        raise KnownIssueError
+    wait_until(lambda: not board.list_addresses(), "the board has released the address")
+    board.cut_power()
+    board.switch_on()
+    wait_until(lambda: not board.list_addresses(), "it has done so again after a reboot")
+    network.check_answer(network.connect_client(1))
+
+
+def test_replaced_coordinator_releases_a_static_address_that_blocks_its_successor(network):
+    board, spare = replace_static_coordinator(network)
+    spare.cut_power()
+    board.set_link("up")
+    board.switch_on()
+    spare.switch_on().wait_for_log("another machine has it")
+    wait_until(lambda: COORDINATOR_HOSTS[1] in spare.list_addresses(), "the successor has it")
+    assert not board.list_addresses()
+    network.wait_for_states()

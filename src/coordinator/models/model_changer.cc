@@ -30,16 +30,26 @@ std::string FindInstallationError(const MaintenanceRecord& record,
   return {};
 }
 
-// A coordinator that is down copies the model when it returns.
+// A coordinator that is down or lacks the store copies the model when it returns.
 bool IsPreparedEverywhere(const MaintenanceRecord& record, const StationStatus& status,
                           const std::vector<proto::ModelProgress>& progress) {
   size_t prepared_count = 0;
   for (size_t id = 0; id < progress.size(); ++id) {
-    if (status.coordinators[id].state == CoordinatorState::kUnavailable) continue;
+    const CoordinatorState state = status.coordinators[id].state;
+    if (state == CoordinatorState::kUnavailable || state == CoordinatorState::kRecovering) continue;
     if (!IsInstallationInState(record, progress[id], proto::ModelProgress::READY)) return false;
     ++prepared_count;
   }
   return prepared_count > progress.size() / 2;
+}
+
+// Whether the switch to model_digest waits for requests of a former model, and must precede the
+// next one. Requests for model_digest would otherwise find no engine, and a drain still accepts
+// them.
+bool MustFinishSwitch(const MaintenanceRecord& record, const StationStatus& status) {
+  const size_t station_model_count = status.active_request_counts.count(record.model_digest);
+  return record.is_switching_model && status.active_request_counts.size() > station_model_count &&
+         (record.is_drained || station_model_count > 0);
 }
 
 bool CanAnswerWithModel(const Digest& digest, const StationStatus& status) {
@@ -235,12 +245,14 @@ void ModelChanger::UpdateModelConfirmation(const Digest& station_digest) {
                                HasActiveRequest(GetEngineDigest()));
 }
 
-// The station's model goes before the next one, unless it may be lost or damaged.
+// The station's model goes before the next one, unless it may be lost or damaged, or a drain holds
+// the requests that its switch waits for.
 bool ModelChanger::NeedsStationModel(const MaintenanceRecord& record,
                                      const Digest& station_digest) const {
   if (record.next_model_digest == kNoModel) return true;
   if (GetEngineDigest() == station_digest) return false;
-  if (engine_model_ && current_model_->digest == station_digest) return true;
+  if (engine_model_ && current_model_->digest == station_digest)
+    return !record.is_drained || !HasActiveRequest(GetEngineDigest());
   bool has_station_source = false;
   bool has_next_source = false;
   for (const auto& [id, peer] : exchange_.GetCoordinatorProgress()) {
@@ -277,7 +289,8 @@ void ModelChanger::AdvanceRecord(const MaintenanceRecord& record) {
   if (record.installation_error.empty()) {
     advanced.installation_error = FindInstallationError(record, progress);
   }
-  if (advanced.installation_error.empty() && IsPreparedEverywhere(record, status, progress)) {
+  if (advanced.installation_error.empty() && IsPreparedEverywhere(record, status, progress) &&
+      !MustFinishSwitch(record, status)) {
     advanced.model_digest = std::exchange(advanced.next_model_digest, kNoModel);
     advanced.is_switching_model = true;
   } else if (CanAnswerWithModel(record.model_digest, status)) {
