@@ -51,6 +51,7 @@ def test_rope_scaling_keeps_the_theta_of_rope_parameters(tmp_path, family):
         ({"architectures": ["LLaMAForCausalLM", "FSDPLlamaForCausalLM"]}, {}),
         ({"rope_scaling": YARN | {"factor": None}}, {"rope_scaling": YARN}),
         ({"rope_scaling": YARN | {"mscale": 1, "mscale_all_dim": 0}}, {"rope_scaling": YARN}),
+        ({"rope_scaling": YARN | {"attn_factor": 0.878}}, {"rope_scaling": YARN}),
         (SMOLLM3 | {"no_rope_layers": [0, 1, 1, 0]}, SMOLLM3 | {"no_rope_layers": [0, 1]}),
         ({"sliding_window": 128}, MISTRAL | {"sliding_window": 128}),
     ],
@@ -68,7 +69,7 @@ def test_equivalent_configuration(tmp_path, changes, equivalent_changes):
     [
         ({"logit_scale": 0.5}, '"logit_scale"'),
         ({"query_pre_attn_scalar": 20}, '"query_pre_attn_scalar"'),
-        ({"rope_scaling": YARN | {"attn_factor": 0.9}}, '"attn_factor"'),
+        ({"rope_scaling": YARN | {"alpha": 0.9}}, '"alpha"'),
         ({"rope_scaling": YARN | {"llama_4_scaling_beta": 0.1}}, "llama_4_scaling_beta 0.1"),
         ({"rope_theta": 1e4, "rope_parameters": UNSCALED}, "rope_theta is 500000.0"),
         ({"rope_parameters": YARN, "rope_scaling": YARN | {"factor": 2}}, "factor is 2"),

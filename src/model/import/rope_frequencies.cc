@@ -11,11 +11,11 @@ namespace {
 
 constexpr double kTurn = 2 * std::numbers::pi;
 
-// The last two change nothing.
+// The last three change nothing in `transformers`.
 constexpr std::string_view kRopeKeys =
     "attention_factor beta_fast beta_slow factor high_freq_factor llama_4_scaling_beta "
     "low_freq_factor mscale mscale_all_dim original_max_position_embeddings partial_rotary_factor "
-    "rope_theta rope_type truncate type finetuned max_position_embeddings";
+    "rope_theta rope_type truncate type attn_factor finetuned max_position_embeddings";
 
 struct RopeParameters {
   double theta = 0;
