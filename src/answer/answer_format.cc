@@ -50,7 +50,7 @@ Result<AnswerFormat> DecodeAnswerFormat(std::string_view text) {
   return format;
 }
 
-Status CheckSchemas(const AnswerFormat& format) {
+Status CheckSchemas(const AnswerFormat& format, bool allows_misspellings) {
   size_t byte_count = format.content_schema.size();
   for (const AnswerFormat::Function& function : format.functions)
     byte_count += function.schema.size();
@@ -59,14 +59,14 @@ Status CheckSchemas(const AnswerFormat& format) {
                      byte_count, AnswerFormat::kMaxSchemaBytes);
   }
   schema::StepBudget budget;
-  if (!format.content_schema.empty()) {
-    CODEDLM_RETURN_IF_ERROR(
-        schema::CompiledSchema::Compile(format.content_schema, budget).GetStatus());
-  }
+  const auto check_schema = [&](std::string_view text) -> Status {
+    CODEDLM_ASSIGN_OR_RETURN(const auto compiled, schema::CompiledSchema::Compile(text, budget));
+    return allows_misspellings ? Status() : compiled.GetSpellingStatus();
+  };
+  if (!format.content_schema.empty()) CODEDLM_RETURN_IF_ERROR(check_schema(format.content_schema));
   for (const AnswerFormat::Function& function : format.functions) {
-    CODEDLM_RETURN_IF_ERROR(schema::CompiledSchema::Compile(function.schema, budget)
-                                .GetStatus()
-                                .AddContext("the function " + function.name));
+    CODEDLM_RETURN_IF_ERROR(
+        check_schema(function.schema).AddContext("the function " + function.name));
   }
   return {};
 }

@@ -39,8 +39,9 @@ struct AnswerFormat {
 std::string EncodeAnswerFormat(const AnswerFormat& format);
 Result<AnswerFormat> DecodeAnswerFormat(std::string_view text);
 
-// Fails if the schemas of `format` exceed a limit or have an unsupported keyword.
-Status CheckSchemas(const AnswerFormat& format);
+// Fails if the schemas of `format` exceed a limit or have an unsupported keyword. A replayed
+// format allows misspelled keywords, because an earlier release may have accepted it.
+Status CheckSchemas(const AnswerFormat& format, bool allows_misspellings);
 
 // Returns whether `name` has 1 to kMaxFunctionNameSize letters, digits or characters of "_-.:".
 bool IsValidFunctionName(std::string_view name);

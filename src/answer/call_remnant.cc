@@ -8,13 +8,15 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "answer/tool_call_scanner.h"
+#include "base/json.h"
 #include "text/split_pattern.h"
 #include "text/text_search.h"
 
 namespace codedlm::answer {
 namespace {
 
-// In these patterns, NAME is an offered function, ~ is white space and Q is an optional quote.
+// In these patterns, NAME is an offered function, @ is one of its parameters, ~ is white space
+// and Q is an optional quote.
 constexpr auto kForeignCallPatterns = std::to_array<std::string_view>({
     // rain{"z": 1}, rain[ARGS] and [TOOL_CALLS]rain
     R"(NAMEQ~(?:```[a-z]{0,16}~)?(?:\{~["'}]|\[ARGS\]|\[CALL_ID\])|\[TOOL_CALLS\]~NAME)",
@@ -23,6 +25,8 @@ constexpr auto kForeignCallPatterns = std::to_array<std::string_view>({
     // rain(z=1) as a statement or in a list, but not the signature rain(z)
     R"((?:\A|\n|\[|>|print\()~`?(?:(?:default_api|functions|tools)\.)?NAME\(~)"
     R"((?:[A-Za-z0-9_]{1,64}~=|["'{0-9-]|\)`?(?:[\]\n,)<]|\z)))",
+    // rain --z 1 and rain z=1 as a command
+    R"((?:\A|\n)~`?(?:[$/] ?)?NAME:? {1,8}(?:--@[ =]|@ ?=))",
     // <function=rain>, <invoke name="rain">, <name>rain</name> and <rain z="1">
     R"(<[a-z_:]{1,32}(?:=| name=)QNAME|<[a-z_]{0,16}(?:name|call)>~NAME|<NAME[ />])",
     // "tool": "rain", "input": ... in JSON, YAML or the lines of ReAct
@@ -94,6 +98,20 @@ bool StartsBareCall(const AnswerFormat& format, std::string_view text) {
          (StartsArguments(text) && format.content_schema.empty() && IsValidFunctionName(name));
 }
 
+// Returns a pattern for those parameters of `function` that `text` has.
+std::string FormatParameterPattern(const AnswerFormat::Function& function, std::string_view text) {
+  constexpr size_t kMaxPatternSize = 2048;
+  std::string pattern = "(?:(?!)";
+  const Json schema = Json::parse(function.schema, nullptr, /*allow_exceptions=*/false);
+  for (const auto& [name, value] : GetMember(schema, "properties").items()) {
+    if (pattern.size() < kMaxPatternSize && IsValidFunctionName(name) &&
+        text.find(name) != std::string_view::npos) {
+      pattern += fmt::format(R"(|\Q{}\E)", name);
+    }
+  }
+  return pattern + ")";
+}
+
 }  // namespace
 
 std::optional<size_t> FindCallRemnant(const AnswerFormat& format, std::string_view text,
@@ -124,10 +142,10 @@ Result<std::string> FindForeignCall(const AnswerFormat& format, std::string_view
     if (text.find(function.name) == std::string_view::npos) continue;
     const std::string name =
         fmt::format(R"((?<![A-Za-z0-9_])\Q{}\E(?![A-Za-z0-9_]))", function.name);
-    CODEDLM_ASSIGN_OR_RETURN(
-        const text::SplitPattern compiled_pattern,
-        text::SplitPattern::Compile(boost::algorithm::replace_all_copy(pattern, "NAME", name),
-                                    /*keeps_gaps=*/false));
+    std::string function_pattern = boost::algorithm::replace_all_copy(pattern, "NAME", name);
+    boost::algorithm::replace_all(function_pattern, "@", FormatParameterPattern(function, text));
+    CODEDLM_ASSIGN_OR_RETURN(const text::SplitPattern compiled_pattern,
+                             text::SplitPattern::Compile(function_pattern, /*keeps_gaps=*/false));
     std::vector<std::string> matches;
     CODEDLM_RETURN_IF_ERROR(compiled_pattern.SplitText(text, matches));
     if (!matches.empty()) return matches.front();

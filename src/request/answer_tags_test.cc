@@ -81,15 +81,16 @@ TEST(AnswerTagsTest, CallInAnotherFamilysFormIsNeverContent) {
           "print(default_api.close_valve(field=1))", "[close_valve(field=1), now()]",
           R"(<function=now>{}</function>)", R"(<invoke name="now"></invoke>)",
           R"({"tool": "close_valve", "tool_input": {"field": 1}})",
-          "Action: close_valve\nAction Input: {\"field\": 1}",
+          "Action: close_valve\nAction Input: {\"field\": 1}", "close_valve --field north",
+          "Closing it:\n/close_valve field=north",
           "name: close_valve\narguments:\n  field: north"}) {
       EXPECT_THAT(DescribeTaggedAnswer(codec, kValveTools, text), IsMalformedCallError()) << text;
     }
     for (const std::string text :
          {"I can use close_valve() or `now`.", R"(The result of now: {"hour": 3})",
           "I called close_valve(field=1) earlier.", "It may snow{}",
-          "`close_valve(field)` stops the water.", "now (at 3) it rains",
-          "```python\nclock.now(5)\n```"}) {
+          "`close_valve(field)` stops the water.", "now (at 3) it rains", "close_valve --help",
+          "now field=1", "```python\nclock.now(5)\n```"}) {
       EXPECT_EQ(DescribeTaggedAnswer(codec, kValveTools, text), "|" + text + "|");
     }
   }
@@ -101,9 +102,9 @@ TEST(AnswerTagsTest, EarlierBundleKeepsTheFinishReasonOfAForeignCall) {
 }
 
 TEST(AnswerTagsTest, KnownIssueCallInAnUnlistedFormIsContent) {
-  const std::string answer = DescribeTaggedAnswer(CreateVersionedCodec(4, kTaggedCall), kValveTools,
-                                                  "close_valve --field north");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, IsMalformedCallError()), "close_valve --field");
+  const std::string answer =
+      DescribeTaggedAnswer(CreateVersionedCodec(4, kTaggedCall), kValveTools, "close_valve north");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, IsMalformedCallError()), "close_valve north");
 }
 
 TEST(AnswerTagsTest, ThinkBlockIsReasoningAndItsCallIsADraft) {

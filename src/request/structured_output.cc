@@ -141,7 +141,8 @@ Result<std::optional<StructuredOutput>> ReadStructuredOutput(ParameterReader& re
     AddFunctions(codec.GetChatFormat(), offer, schema != nullptr, output);
   const bool has_json_content = schema != nullptr && !offer.is_call_required;
   if (has_json_content) output.format.content_schema = schema::FormatExactJson(*schema);
-  if (const Status status = answer::CheckSchemas(output.format); !status.IsOk()) {
+  if (const Status status = answer::CheckSchemas(output.format, /*allows_misspellings=*/false);
+      !status.IsOk()) {
     if (has_json_content) return MakeSchemaError("response_format", status);
     const bool can_skip_validation = schema == nullptr && !offer.is_call_required;
     return MakeSchemaError(
@@ -179,7 +180,8 @@ Result<std::string> ReadReplayedFormat(ParameterReader& reader) {
     return MakeParameterError("answer_format", "excludes response_format");
   const Result<answer::AnswerFormat> format = answer::DecodeAnswerFormat(FormatJson(value));
   CODEDLM_RETURN_IF_ERROR(MakeSchemaError(
-      "answer_format", format.IsOk() ? answer::CheckSchemas(*format) : format.GetStatus()));
+      "answer_format", format.IsOk() ? answer::CheckSchemas(*format, /*allows_misspellings=*/true)
+                                     : format.GetStatus()));
   return answer::EncodeAnswerFormat(*format);
 }
 

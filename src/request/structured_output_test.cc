@@ -64,6 +64,22 @@ TEST(StructuredOutputTest, PromptHasTheOutlineAndTheOpening) {
               AllOf(HasSubstr("If you call no function, answer only"), EndsWith("[assistant]")));
 }
 
+TEST(StructuredOutputTest, MisspelledKeywordIsRefused) {
+  const text::TextCodec codec = CreateChatCodec("");
+  const auto get_error = [&](std::string_view members) {
+    const std::string schema = fmt::format(R"({{"properties": {{"dose": {{{}}}}}}})", members);
+    return ParseChat(codec, MakeResponseFormat(schema)).GetStatus().GetMessage();
+  };
+  EXPECT_THAT(get_error(R"("maximun": 10)"),
+              HasSubstr("'maximun' at #/properties/dose would not be validated; write 'maximum'"));
+  for (const char* members : {R"("max_length": 3)", R"("requried": ["a"])", R"("Enum": [1])",
+                              R"("minItem": 1)", R"("patterns": "a")"})
+    EXPECT_THAT(get_error(members), HasSubstr("would not be validated")) << members;
+  for (const char* members : {R"("unit": "kg", "cost": 3, "note": {})", R"("x-maximun": 10)",
+                              R"("formats": ["csv"])", R"("max_length": 3, "maxLength": 3)"})
+    EXPECT_EQ(get_error(members), "") << members;
+}
+
 TEST(StructuredOutputTest, SchemaCannotWriteSpecialTokens) {
   const CompletionRequest request = *ParseChat(
       CreateChatCodec(""), MakeResponseFormat(R"({"description": "<s>", "required": ["<s>"]})"));

@@ -18,6 +18,8 @@ class CompiledSchema {
   // within an object and is valid for the schema. Fails if `budget` is exceeded.
   Status ValidateText(std::string_view text, StepBudget& budget) const;
 
+  const Status& GetSpellingStatus() const { return document_.GetSpellingStatus(); }
+
  private:
   CompiledSchema(std::unique_ptr<const Schema> root, SchemaDocument document)
       : root_(std::move(root)), document_(std::move(document)) {}

@@ -1,6 +1,7 @@
 #include "schema/schema_checker.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <deque>
 
 #include "base/percent_escapes.h"
@@ -52,8 +53,8 @@ struct KeywordRule {
   bool is_map = false;  // Its value's members are schemas.
 };
 
-// Returns nullptr for an annotation, which any unknown keyword is.
-const KeywordRule* FindKeywordRule(const std::string& keyword) {
+// Any other keyword is an annotation.
+const std::map<std::string, KeywordRule>& GetKeywordRules() {
   using enum KeywordRule::Scope;
   constexpr KeywordRule kString = {IsString, "must be a string"};
   constexpr KeywordRule kBoolean = {IsBoolean, "must be true or false"};
@@ -94,8 +95,27 @@ const KeywordRule* FindKeywordRule(const std::string& keyword) {
       {"$dynamicRef", kUnsupported}, {"$recursiveRef", kUnsupported},
       {"divisibleBy", kUnsupported}, {"disallow", kUnsupported}};
   // clang-format on
-  const auto entry = kRules.find(keyword);
-  return entry == kRules.end() ? nullptr : &entry->second;
+  return kRules;
+}
+
+// Whether `name` differs from `keyword` only in case, "_" and "-", or else by one edit. Short
+// keywords are one edit from ordinary words, as "const" is from "cost".
+bool IsMisspelling(std::string_view name, std::string_view keyword) {
+  constexpr size_t kMinEditedSize = 6;
+  if (name.size() > 2 * keyword.size() || name.starts_with("x-")) return false;
+  std::string actual = boost::algorithm::to_lower_copy(std::string(name));
+  std::erase_if(actual, [](char byte) { return byte == '_' || byte == '-'; });
+  const std::string expected = boost::algorithm::to_lower_copy(std::string(keyword));
+  if (actual == expected || keyword.size() < kMinEditedSize) return actual == expected;
+  const auto [actual_start, expected_start] =
+      std::mismatch(actual.begin(), actual.end(), expected.begin(), expected.end());
+  const auto [actual_end, expected_end] =
+      std::mismatch(actual.rbegin(), std::reverse_iterator(actual_start), expected.rbegin(),
+                    std::reverse_iterator(expected_start));
+  const std::string inserted(actual_start, actual_end.base());
+  const std::string removed(expected_start, expected_end.base());
+  return std::max(inserted.size(), removed.size()) == 1 ||
+         (removed.size() == 2 && inserted == std::string{removed[1], removed[0]});
 }
 
 const Schema* FindPointerTarget(const Schema& resource, const std::string& pointer) {
@@ -150,6 +170,24 @@ class SchemaChecker {
     for (const Schema& child : value) FindResources(child, resource);
   }
 
+  // Returns nullptr for an annotation, of which it checks the spelling, and for an ignored rule.
+  const KeywordRule* FindRule(const Schema& schema, const std::string& keyword) {
+    if (FindKeyword(schema, keyword) == nullptr || (keyword != "$ref" && IgnoresSiblings(schema)))
+      return nullptr;
+    const auto entry = GetKeywordRules().find(keyword);
+    if (entry != GetKeywordRules().end()) return &entry->second;
+    for (const auto& [name, rule] : GetKeywordRules()) {
+      if (document_.spelling_status_.IsOk() && IsMisspelling(keyword, name) &&
+          !schema.contains(name) && rule.is_valid(schema[keyword])) {
+        document_.spelling_status_ = RejectKeyword(
+            schema, keyword,
+            fmt::format("would not be validated; write '{}', or 'x-{}' for an annotation", name,
+                        keyword));
+      }
+    }
+    return nullptr;
+  }
+
   Status CheckKeywords(const Schema& schema, int depth) {
     const auto [entry, is_new] = document_.schemas_.try_emplace(&schema);
     if (entry->second.is_checked) return {};
@@ -161,11 +199,8 @@ class SchemaChecker {
     entry->second.has_own_keywords = schema == false;
     for (auto member = schema.begin(); schema.is_object() && member != schema.end(); ++member) {
       const std::string& keyword = member.key();
-      const KeywordRule* rule = FindKeywordRule(keyword);
-      if (rule == nullptr || FindKeyword(schema, keyword) == nullptr ||
-          (keyword != "$ref" && IgnoresSiblings(schema))) {
-        continue;
-      }
+      const KeywordRule* rule = FindRule(schema, keyword);
+      if (rule == nullptr) continue;
       if (!rule->is_valid(*member)) return RejectKeyword(schema, keyword, rule->problem);
       entry->second.has_own_keywords |= keyword != "$ref" && keyword != "allOf";
       CODEDLM_RETURN_IF_ERROR(CompilePatterns(schema, keyword));

@@ -46,6 +46,9 @@ class SchemaDocument {
   bool HasConditionals() const { return draft_ >= 7; }
   TypeSet GetValueType(const ExactJson& value) const;
 
+  // Fails if an annotation looks like a misspelled rule, which would not be validated.
+  const Status& GetSpellingStatus() const { return spelling_status_; }
+
   // Whether `schema` has keywords to apply other than "$ref" and "allOf".
   bool HasOwnKeywords(const Schema& schema) const { return schemas_.at(&schema).has_own_keywords; }
   // Returns the targets of "$ref" and "allOf".
@@ -78,6 +81,7 @@ class SchemaDocument {
   };
 
   int draft_ = 2020;
+  Status spelling_status_;
   std::map<const Schema*, CheckedSchema> schemas_;
   std::map<std::string, PatternAutomaton> patterns_;
   std::map<std::string, PatternAutomaton> formats_;
