@@ -88,7 +88,9 @@ function listResultFactors({expression, result}) {
   if (result.isPercent) return hasHundred ? [[1n, 1n], [100n, 1n]] : [[100n, 1n], [1n, 1n]];
   // A word that remains may be "million", or a unit with a prefix.
   const powers = residue.length > 0 ? [10n ** 3n, 10n ** 6n, 10n ** 9n] : [];
-  return [[1n, 1n], ...powers.flatMap((power) => [[power, 1n], [1n, power]])];
+  // A result in hectares may be the product of two sides in meters.
+  const areaFactors = residue.some(([symbol, exponent]) => exponent < 0 && /^(ha$|hect)/i.test(symbol)) ? [[1n, 10n ** 4n]] : [];
+  return [[1n, 1n], ...areaFactors, ...powers.flatMap((power) => [[power, 1n], [1n, power]])];
 }
 
 function isRounded(exactValue, {result, isApproximate}, format) {

@@ -1,5 +1,5 @@
 // Finds the equations in a text that have numbers on the left and one number on the right. It knows
-// no word of any language, so a unit is only a symbol that can cancel.
+// no words except those for "percent", so a unit is only a symbol that can cancel.
 
 const MAX_EXPRESSION_TOKEN_COUNT = 60;
 const MAX_UNIT_WORD_COUNT = 3;
@@ -9,9 +9,9 @@ const TOKEN_PATTERN = new RegExp(
     /(?<ignored>[ \t\u00a0\u202f$€£}]|\\[,;!]|\\(?:text|mathrm)\{|\\[()[\]])/u,
     /(?<number>\d{1,3}(?:[ \u00a0\u202f]\d{3})+(?!\d)(?:[.,]\d+)?|(?:\d+|(?<=\s)(?=\.\d))(?:[.,]\d+)*)/u,
     /(?<times>[*×·]|[xX](?!\p{L})|\\times|\\cdot)|(?<divide>[÷]|\\div|\/(?! ?\p{L}))|(?<plus>\+)|(?<minus>[-−–])/u,
-    /(?<open>\()|(?<close>\))|(?<percent>\\?%)|(?<equals>(?<![<>!=])=(?![=>])|≈|\\approx)/u,
+    /(?<open>\()|(?<close>\))|(?<percent>\\?%|(?:per ?cent|por cie?nto|por cento|pour cent)(?!\p{L}))|(?<equals>(?<![<>!=])=(?![=>])|≈|\\approx)/u,
     /(?<word>(?:\/ ?)?[\p{L}°]+(?:[²³]|\^[23](?!\d))?)/u,
-    /(?<separator>\n|[,.;:!?](?!\S))|(?<other>[^])/u,
+    /(?<separator>[\n"“”«»]|[,.;:!?](?![^\s"”»]))|(?<other>[^])/u,
   ].map(({source}) => source).join("|"),
   "gu",
 );
@@ -76,6 +76,8 @@ class ExpressionParser {
       // "10-15" can be a range, and "6 / 1/2" can divide by a half.
       if (!token.hasGap && (token.type === "minus" || (token.type === "divide" && node.operator === "divide"))) return null;
       const right = parseOperand();
+      // In "1/2 ha", the unit belongs to the fraction.
+      if (!token.hasGap && token.text === "/" && node.unit?.length === 0 && right?.unit?.length > 0) [node.unit, right.unit] = [right.unit, node.unit];
       node = right && {operator: token.type, left: node, right};
     }
     return node;
@@ -91,7 +93,9 @@ class ExpressionParser {
 // Returns whether what precedes tokens[index] may be part of the calculation, as in "2 plus 3 * 4".
 function isContinuation(tokens, index) {
   while (tokens[index - 1]?.type === "open") --index;
-  if (!tokens[index].hasGap && tokens[index - 1]?.type === "word") return true;
+  // In "Plot 3 200 kg", the first group of digits may be the number of a label.
+  if (tokens[index - 1]?.type === "word" && (!tokens[index].hasGap || /^\d+ /.test(tokens[index].text))) return true;
+  if (tokens[index - 1]?.text === "\n" && OPERATOR_TYPES.includes(tokens[index - 2]?.type)) return true;
   const previous = tokens.slice(Math.max(index - 3, 0), index).findLast(({type}) => type !== "word");
   if (previous?.type === "other") return previous === tokens[index - 1];
   return Boolean(previous) && !["separator", "equals", "open"].includes(previous.type);
