@@ -23,5 +23,4 @@ found eight further ways to change a dose without a message.
 - Any `framePr` was taken for a positioned frame, but Pages writes an empty one on ordinary paragraphs.
 - A header that only later pages show cannot be left out, because a file does not store its page breaks. It is labelled instead.
 
-**Not computed.** The reader does no layout. Text that a fixed row height or a text box cuts off arrives whole, as `test_line_that_a_fixed_row_height_hides_is_marked` shows. A line that is anchored in an empty paragraph counts as a rule,
-wherever it lies. Text in the format "all caps" arrives as it was typed, which keeps mg apart from Mg.
+**Not computed.** The reader does no layout, and [estimates](bugs/docx-clipped-text-served.md) what a fixed height cuts off. Text in the format "all caps" arrives as it was typed, which keeps mg apart from Mg.

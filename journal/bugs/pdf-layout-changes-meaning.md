@@ -1,8 +1,35 @@
-# Some layouts still change a document's meaning without a mark
+# Some layouts changed a document's meaning without a mark
 
 - **Found by.** An independent tester of the new readers (a model), before the release of 0.6.0.
 - **How it showed.** 37 of 136 files, mostly of difficult layouts from Writer, Calc, Chromium and LaTeX, changed silently. Two causes have [their](pdf-next-page-gets-wrong-header.md) [own](library-numeric-header-replaced.md) files.
 - **Cause.** A PDF has only positions, so the reader infers cells and flows, and it ignored rectangles, underlines and the size of text.
-- **Fix.** An accounting format's currency stays with its amount, and an underlined `+` is `±`. Bars and filled boxes, text below 2 pt, and lines that a merged cell joins across a rule are marked. The corpus was not counted again.
-- **Open.** A centered cell that spans columns without borders goes to the middle one. A short text box is spliced into the lines beside it, and tight LaTeX columns of prose can join. Colors, and the shading of a DOCX cell, are dropped. A price such as `KSh 100` counts as no value, so its table's next page has no header.
-- **Test.** `tests/pages/test_pdf_text.py`. `test_meaning_of_a_layout_arrives_or_is_marked` is expected to fail.
+- **Fix.** An accounting format's currency stays with its amount, and an underlined `+` is `±`. Bars and filled boxes, text below 2 pt, and lines that a merged cell joins across a rule are marked.
+- **Test.** `tests/pages/test_pdf_text.py`.
+
+## The second fix
+
+A developer (a model) made 92 files with known values in python-docx, openpyxl, LibreOffice 7.4, pdfLaTeX, ReportLab and Chromium. Colors have [their own file](document-colors-dropped.md).
+
+| Layout | Before | Rule now |
+|---|---|---|
+| A text box or margin note beside a paragraph | Its lines alternated with the paragraph's, as cells | It follows the sentence as `[text box: ...]` if that sentence flows around it, or if it is not painted in the order of a row |
+| Columns with a gutter of one em | Both lines became one | Where the content returns to the next line, anything further along that line is another cell |
+| A wide space after a sentence in TeX | It became a cell's end | It may be three times as wide as the line's other spaces |
+| A centered cell over several columns, without borders | Its text went to the middle column | A cell beside an empty one that lacks its column's alignment gets `[columns unclear]` |
+| A centered cell over several rows, without borders | Two rows became one, and the third lacked the value | A cell between two baselines, or values of one column with other cells painted between them, get `[rows unclear]` |
+| `KSh 100`, `R$ 1,50`, `max. 2 L` | The row counted as a header. The next page got none, and an empty column there vanished | A currency precedes a value, and so does any word that also precedes a number in the table's other rows |
+| A number that its narrow cell wraps | `654.6; 0 L` for `654.60 L` | The mark depends on the width of the next digit, and not on half an em |
+
+| Check | Before | After |
+|---|---|---|
+| The 92 files: read differently now, each for a change that had no mark or a misplaced one | | 37 |
+| Their 32 clean files: with a mark or a label | 0 | 0 |
+| 300 generated tables, printed by LibreOffice's web layout, which breaks words: with an unmarked change other than a broken word | 29 | 7 |
+| 1,200 generated tables from operators and Chromium: unmarked changes, and tables with a mark | 0, 10 | 0, 13 |
+| 45 manuals and slide decks from Debian's packages, 449 pages: marks of unclear rows or columns | 203 | 209 |
+
+The seven are four exponents that wrap after their sign, and three headers without borders and padding. Seeds start at 20,000. They guided the rule for wrapped numbers.
+
+- **Wrong guesses.** Any gap that three lines share was first taken for a column, which turned tables of contents into tables and made the end of a justified line a text box. A general pattern for currencies would also match the headings `NPK 15` and `FY 2024`, so they are a list.
+- **Limits.** A merged cell at the top or left of its span, or centered exactly on a centered column, looks like one cell beside empty ones, and arrives so. A text box of under three words stays a cell of its line. A tabbed value that wraps to the left margin joins its label. Word itself was not available.
+- **Cost.** About 12% more time for a PDF.

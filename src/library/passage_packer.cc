@@ -1,8 +1,6 @@
 #include "library/passage_packer.h"
 
 #include <algorithm>
-#include <array>
-#include <tuple>
 #include <utility>
 
 #include "base/utf8.h"
@@ -11,30 +9,31 @@
 namespace codedlm::library {
 namespace {
 
-// Those of document_text.js and the readers that can be longer than a passage.
-constexpr std::array<std::string_view, 2> kEnclosingMarks = {"[struck out: ", "[comment: "};
 constexpr std::string_view kStrikeMark = "~~";
 constexpr size_t kMaxShortMarkBytes = 80;
+constexpr size_t kMaxOpenMarkCount = 3;
 constexpr size_t kMaxLabelBytes = 150;
 // A longer context would leave room for too few rows.
 constexpr size_t kMaxContextBytes = 650;
 
 bool IsDigitByte(char byte) { return byte >= '0' && byte <= '9'; }
 
-// Returns the start of the enclosing mark that is open at the end of `text`, or an empty text.
-std::string_view FindOpenMark(std::string_view text) {
-  std::string_view open_mark;
-  int depth = 0;
+// Returns the starts of the enclosing marks that are open at the end of `text`, such as
+// "[shaded red: [struck out: ".
+std::string FindOpenMarks(std::string_view text) {
+  std::vector<std::string_view>
+      open_marks;  // An empty one stands for another bracket within a mark.
   for (size_t index = 0; index < text.size(); ++index) {
-    if (depth > 0) {
-      depth += static_cast<int>(text[index] == '[') - static_cast<int>(text[index] == ']');
-      continue;
-    }
-    for (const std::string_view mark : kEnclosingMarks) {
-      if (text.substr(index).starts_with(mark)) std::tie(open_mark, depth) = std::pair(mark, 1);
-    }
+    if (text[index] == ']' && !open_marks.empty()) open_marks.pop_back();
+    if (text[index] != '[') continue;
+    const std::string_view mark = MatchEnclosingMark(text.substr(index));
+    if (!mark.empty() || !open_marks.empty()) open_marks.push_back(mark);
   }
-  return depth > 0 ? open_mark : "";
+  std::erase(open_marks, "");
+  std::string marks;
+  for (size_t index = 0; index < std::min(open_marks.size(), kMaxOpenMarkCount); ++index)
+    marks += open_marks[index];
+  return marks;
 }
 
 // Returns the number of Markdown's marks around struck-out text. More tildes are a rule or a fence.
@@ -168,17 +167,17 @@ class PassagePacker {
       }
       if (GetFreeBytes() < kMaxPassageBytes / 2) ClosePassage();
       if (start.size() + text.size() <= GetFreeBytes()) continue;
-      const size_t end =
-          FindPassageEnd(text, GetFreeBytes() - start.size() - kStrikeMark.size() - 1);
+      const size_t end = FindPassageEnd(
+          text, GetFreeBytes() - start.size() - kStrikeMark.size() - kMaxOpenMarkCount);
       const std::string part = start.append(text.substr(0, end));
-      const std::string_view open_mark = FindOpenMark(part);
+      const std::string open_marks = FindOpenMarks(part);
       const bool is_struck =
           CountStrikeMarks(part) % 2 == 1 && text.find(kStrikeMark, end) != std::string_view::npos;
       const std::string strike_mark(is_struck ? kStrikeMark : "");
-      AppendLine(part + strike_mark + (open_mark.empty() ? "" : "]"));
+      AppendLine(part + strike_mark + std::string(std::ranges::count(open_marks, '['), ']'));
       ClosePassage();
       text.remove_prefix(std::min(text.size(), text.find_first_not_of(" \t\n", end)));
-      start.assign(prefix).append(open_mark).append(strike_mark);
+      start.assign(prefix).append(open_marks).append(strike_mark);
     }
   }
 

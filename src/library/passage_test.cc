@@ -136,6 +136,27 @@ TEST(SplitPageTest, StruckOutTextIsMarkedInEachPassage) {
   }
 }
 
+TEST(SplitPageTest, NestedMarksAreRepeatedInEachPassage) {
+  const std::string marks = "[shaded light red: [in blue: [struck out: ";
+  const std::vector<std::string> passages =
+      SplitPage(marks + RepeatText("Use old [footnote 1] at 3 L. ", 90) + "End]]]");
+  EXPECT_GT(passages.size(), 2);
+  for (const std::string& passage : passages) {
+    EXPECT_LE(passage.size(), kMaxPassageBytes);
+    EXPECT_TRUE(passage.starts_with(marks) && passage.ends_with("]]]")) << passage;
+  }
+}
+
+TEST(SplitPageTest, PriceOrColoredNumberIsNoHeading) {
+  for (const std::string value :
+       {"KSh 100", "R$ 1,50", "S/. 7", "Rs. 20", "[shaded red: [in blue: 3]]"}) {
+    const std::string page = fmt::format("Item | Price\nFirst | {}\n{}Last | {}", value,
+                                         RepeatText("Seed | " + value + "\n", 99), value);
+    EXPECT_THAT(FindPassage(SplitPage(page), "Last"),
+                AllOf(HasSubstr("Item | Price\n"), Not(HasSubstr("First"))));
+  }
+}
+
 TEST(SplitPageTest, RandomTablesKeepEveryWordInBoundedPassages) {
   const std::array<std::string, 12> pieces = {"é",  "7",  " | ", "\n", ",",  "\"",
                                               "\t", "  ", ". ",  "]",  "\r", "[struck out: "};

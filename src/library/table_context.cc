@@ -13,13 +13,24 @@ constexpr size_t kMaxInnerHeaderCount = 2;
 constexpr size_t kMaxTitleCount = 2;
 constexpr size_t kMaxTitleBytes = 200;
 
-// A number, which may have a sign or a bound before it, and a unit after it.
+// Any other word before a number may be a heading's, as in "Plot 2". document_text.js has the same
+// currencies.
+constexpr std::string_view kCurrencies =
+    " Sh Shs KSh KShs Ksh Kshs TSh TShs Tsh Tshs USh UShs Ush Ushs Rs Rp Bs Gs CFA FCFA Birr BOB "
+    "BRL COP ETB EUR GHS GTQ HNL INR KES MWK MXN MZN NGN PEN PHP RWF TZS UGX USD XAF XOF ZAR ZMW ";
+
+// A number, which may have a sign, a bound or a currency before it, and a unit after it.
 bool IsValueCell(std::string_view cell) {
-  if (cell.starts_with("[struck out: ")) cell.remove_prefix(cell.find(':'));
-  const size_t index = cell.find_first_of("0123456789");
-  return index != std::string_view::npos &&
-         std::ranges::none_of(cell.substr(0, index),
-                              [](uint8_t byte) { return std::isalpha(byte); });
+  while (!MatchEnclosingMark(cell).empty()) cell.remove_prefix(MatchEnclosingMark(cell).size());
+  const std::string_view prefix = cell.substr(0, cell.find_first_of("0123456789"));
+  if (prefix.size() == cell.size()) return false;
+  std::string letters(prefix);
+  std::erase_if(letters, [](uint8_t byte) { return std::isalpha(byte) == 0; });
+  const bool has_symbol =
+      letters.size() <= 3 && (prefix.find('$') != std::string_view::npos ||
+                              prefix.starts_with("S/") || prefix.starts_with("GH₵"));
+  return letters.empty() || has_symbol ||
+         kCurrencies.find(" " + letters + " ") != std::string_view::npos;
 }
 
 bool IsYearCell(std::string_view cell) {
@@ -72,6 +83,17 @@ bool IsRuleLine(const TableRow& row) {
 }
 
 }  // namespace
+
+std::string_view MatchEnclosingMark(std::string_view text) {
+  constexpr size_t kMaxMarkBytes = 24;
+  const std::string_view head = text.substr(0, kMaxMarkBytes);
+  const size_t end = head.find_first_not_of("abcdefghijklmnopqrstuvwxyz ", 1);
+  if (end == std::string_view::npos || !head.substr(end).starts_with(": ")) return {};
+  for (const char* start : {"[struck out:", "[comment:", "[text box:", "[in ", "[shaded "}) {
+    if (head.starts_with(start)) return head.substr(0, end + 2);
+  }
+  return {};
+}
 
 void TableContext::AddRow(const TableRow& row) {
   has_empty_row_ |= row.follows_empty_row;

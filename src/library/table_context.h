@@ -6,6 +6,10 @@
 
 namespace codedlm::library {
 
+// Returns the start of a reader's mark that encloses text, such as "[struck out: " or "[in red: ",
+// if `text` starts with one. Returns an empty text otherwise.
+std::string_view MatchEnclosingMark(std::string_view text);
+
 // A line of a document, or a record of a CSV file.
 struct TableRow {
   std::string text;                // Not empty.

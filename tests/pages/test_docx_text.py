@@ -1,5 +1,11 @@
 """A DOCX file's values arrive as it shows them, or are marked, in the chat page and the library."""
 
+import base64
+import io
+import random
+import re
+import zipfile
+
 import pytest
 from page_support import open_page
 
@@ -86,10 +92,74 @@ def make_bound_control(path, text):
     return f"<w:sdt>{properties}<w:sdtContent>{make_paragraph(text)}</w:sdtContent></w:sdt>"
 
 
+def make_shaded_cell(text, fill):
+    return make_cell(text, f"<w:shd w:val='clear' w:fill='{fill}'/>")
+
+
+def make_line(start, end):
+    line = f"<v:line style='position:absolute' from='{start}' to='{end}'/>"
+    return make_paragraph(f"<w:r><w:pict>{line}</w:pict></w:r>")
+
+
+RED = make_value("color", "FF0000")
+EXACT_HEIGHT = "<w:trPr><w:trHeight w:val='300' w:hRule='exact'/></w:trPr>"
 HALF = make_math("f", make_math("num", "1"), make_math("den", "2"))
 # Each file's body, and its expected text.
 CASES = {
     "tiny": (make_paragraph(make_run("20 L", make_value("sz", 2))), "20 L[unreadable: tiny text]"),
+    "colored-words": (
+        make_paragraph(make_run("Doses", RED + "<w:b/>"))
+        + make_paragraph("Banned: ", make_run("old oil", RED), " or 1", make_run("20", RED), " g")
+        + make_paragraph(make_run("Tar", RED))
+        + make_paragraph(make_run("Soap", make_value("highlight", "yellow")), " is scarce"),
+        "Doses\nBanned: [in red: old oil] or [in red: 120] g\n[in red: Tar]\n"
+        "[shaded yellow: Soap] is scarce",
+    ),
+    "shaded-cells": (
+        make_table(
+            [
+                [make_shaded_cell(text, "1F4E79") for text in ("Crop", "May", "June")],
+                [make_shaded_cell(text, "DEEAF6") for text in ("Rice", "1", "2")],
+                [
+                    "Oats",
+                    make_shaded_cell("", "00B050"),
+                    make_cell(make_paragraph(make_run(3, RED))),
+                ],
+                [make_shaded_cell(text, "DEEAF6") for text in ("Rye", "4", "5")],
+            ]
+        ),
+        "Crop | May | June\nRice | 1 | 2\nOats | [shaded green] | [in red: 3]\nRye | 4 | 5",
+    ),
+    "irregular-gray-rows": (
+        make_table(
+            [
+                [make_shaded_cell(text, fill) for text in (crop, "1")]
+                for crop, fill in (("Rice", "auto"), ("Oats", "DDDDDD"), ("Rye", "DDDDDD"))
+            ]
+        ),
+        "Rice | 1\n[shaded light gray: Oats] | [shaded light gray: 1]\n"
+        "[shaded light gray: Rye] | [shaded light gray: 1]",
+    ),
+    "fixed-heights": (
+        make_table(
+            [
+                [EXACT_HEIGHT, "Rice", "2 L on all soils"],
+                [EXACT_HEIGHT, "Oats", make_lines_cell("2 L", "9 L")],
+                [EXACT_HEIGHT, "Rye", "2 L on sand, and on clay at most 9 L"],
+            ],
+            [2000, 2000],
+        )
+        + make_paragraph("Dose", make_text_box(make_paragraph("Apply 2 L. " * 30 + "Stop"))),
+        "Rice | 2 L on all soils\nOats | 2 L; 9 L [unreadable: cut-off text]\n"
+        "Rye | 2 L on sand, and on clay at most 9 L [unreadable: cut-off text]\n"
+        f"Dose\n{'Apply 2 L. ' * 30}Stop [unreadable: cut-off text]",
+    ),
+    "drawn-lines": (
+        make_line("0,5pt", "400pt,5pt")
+        + make_paragraph("5 kg")
+        + make_line("0,-15pt", "30pt,-15pt"),
+        "5 kg\n[unreadable: drawing]",
+    ),
     "styles": (
         make_paragraph("10", make_run(9, make_value("rStyle", "Raised")))
         + make_paragraph(make_run(5, make_value("rStyle", "Cut")), "2 kg")
@@ -310,6 +380,30 @@ def chat_page(page, page_station):
     return page
 
 
+def recompress_archive(content, compression):
+    buffer = io.BytesIO()
+    with (
+        zipfile.ZipFile(io.BytesIO(content)) as source,
+        zipfile.ZipFile(buffer, "w") as archive,
+    ):
+        for name in source.namelist():
+            archive.writestr(zipfile.ZipInfo(name), source.read(name), compression)
+    return buffer.getvalue()
+
+
+def read_many_documents(page, contents):
+    """Returns the text of each file, which is None if it is damaged, or names another refusal."""
+    return page.evaluate(
+        """async (contents) => {
+          const {readDocx} = await import("/assets/docx_reader.js");
+          const decode = (content) => Uint8Array.from(atob(content), (byte) => byte.charCodeAt(0));
+          const formatError = ({reason}) => reason === "damaged" ? null : `[unreadable: ${reason}]`;
+          return Promise.all(contents.map((text) => readDocx(decode(text)).catch(formatError)));
+        }""",
+        [base64.b64encode(content).decode() for content in contents],
+    )
+
+
 def test_each_construct_arrives_or_is_marked(chat_page, tmp_path):
     contents = {f"{name}.docx": make_package(body, **PARTS) for name, (body, _) in CASES.items()}
     readings = read_with_both(chat_page, tmp_path, contents)
@@ -321,13 +415,39 @@ def test_each_construct_arrives_or_is_marked(chat_page, tmp_path):
     assert '"14"' in readings["small-digit.docx"].notices[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reader does no layout")
-def test_line_that_a_fixed_row_height_hides_is_marked(chat_page, tmp_path):
-    row_height = "<w:trPr><w:trHeight w:val='240' w:hRule='exact'/></w:trPr>"
-    lines = make_paragraph(make_run("2 L")) + make_paragraph(make_run("9 L"))
-    content = make_package(make_table([[row_height, "Dose", make_cell(lines)]]))
-    reading = read_with_both(chat_page, tmp_path, {"clipped.docx": content})["clipped.docx"]
-    assert "9 L" not in reading.pages[0] or reading.notices
+@pytest.mark.parametrize("compression", [zipfile.ZIP_DEFLATED, zipfile.ZIP_STORED])
+def test_damaged_archive_is_refused_or_marked(chat_page, compression):
+    content = recompress_archive(generate_document(1)[0], compression)
+    generator = random.Random(1)
+    copies = [content]
+    for _ in range(150):
+        copy = bytearray(content)
+        # Half of the flips hit the central directory, which has no checksum.
+        start = generator.choice([0, content.index(b"PK\x01\x02")])
+        copy[generator.randrange(start, len(copy))] ^= 1 << generator.randrange(8)
+        copies.append(copy)
+    expected_text, *texts = read_many_documents(chat_page, copies)
+    assert expected_text and None in texts
+    for index, text in enumerate(texts):
+        assert text in (None, expected_text) or "[unreadable: " in text, index
+
+
+def test_mutated_markup_is_read_without_an_internal_error(chat_page):
+    """The reader reports any exception as damage, which well-formed XML must not cause."""
+    generator = random.Random(1)
+    values = ["", "-1", "0", "1", "1e9", "99999999999", "NaN", "exact", "restart", "constructor"]
+    bodies = []
+    for _ in range(200):
+        body = generator.choice(list(CASES.values()))[0]
+        pattern = generator.choice([r"(?<==')[^']*(?=')", r"<[^<>]+/>", r" w:\w+='[^']*'"])
+        for _ in range(3):
+            if matches := list(re.finditer(pattern, body)):
+                start, end = generator.choice(matches).span()
+                value = generator.choice(values) if pattern.startswith("(") else ""
+                body = body[:start] + value + body[end:]
+        bodies.append(body)
+    texts = read_many_documents(chat_page, [make_package(body, **PARTS) for body in bodies])
+    assert [body for body, text in zip(bodies, texts, strict=True) if text is None] == []
 
 
 def test_generated_documents_arrive_whole(chat_page, tmp_path):

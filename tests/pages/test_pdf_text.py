@@ -236,6 +236,19 @@ HTML_CASES = {
         "Soil test of the northern plot, in March\nZinc [unreadable: picture]"
     ),
     "<div style='border:1px solid;border-radius:8px;padding:8px;background:#eef'>7 L</div>": "7 L",
+    "<h2 style=color:green>Doses</h2>Banned: <font color=red>old oil</font>, 1<mark>20</mark> g "
+    "of <a href=http://localhost/>soap</a><ul><li>Lime<li style=color:red>Tar</ul>": (
+        "Doses\nBanned: [in red: old oil], [shaded yellow: 120] g of soap\n• Lime\n• [in red: Tar]"
+    ),
+    "<table border cellspacing=0><tr><td>Crop<td>May<td>June<tr><td>Rice<td bgcolor=green><td>"
+    "<tr><td>Oats<td style=color:red>2<td bgcolor=orange>3</table>": (
+        "Crop | May | June\nRice | [shaded green] |\nOats | [in red: 2] | [shaded orange: 3]"
+    ),
+    "<table cellpadding=6 cellspacing=0><tr bgcolor=navy style=color:white><td>Crop<td>N"
+    "<tr bgcolor=#ddf><td>Rice<td>1<tr><td>Oats<td>2<tr bgcolor=#ddf><td>Rye<td>3"
+    "<tr bgcolor=pink><td>Teff<td>4</table>": (
+        "Crop | N\nRice | 1\nOats | 2\nRye | 3\n[shaded light red: Teff] | [shaded light red: 4]"
+    ),
 }
 
 
@@ -304,29 +317,52 @@ def test_rows_that_a_merged_cell_joins_are_marked(chat_page):
     assert has_mark(read_with_page(chat_page, "a.pdf", print_html(chat_page, html)).pages[0])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/pdf-layout-changes-meaning.md"
-)
-@pytest.mark.parametrize(
-    ("html", "expected"),
-    [
-        pytest.param(
-            "<table cellpadding=9><tr><td>Product<td>Bud<td>Flower<td>Fruit<tr><td>Oil<td>1<td>2"
-            "<td>3<tr><td>Soap<td colspan=3 align=center>No<tr><td>Lime<td>4<td>5<td>6</table>",
-            "Soap | No | No | No",
-            id="merged-cell",
-        ),
-        pytest.param(
-            f"<p style='float:right;width:120px'>40 ml is the most for a knapsack<p>{PROSE * 4}",
-            "40 ml is the most for a knapsack",
-            id="text-box",
-        ),
-        pytest.param("Red is banned: <font color=red>oil</font>, soap", "red: oil", id="color"),
-    ],
-)
-def test_meaning_of_a_layout_arrives_or_is_marked(chat_page, html, expected):
-    [text] = read_with_page(chat_page, "a.pdf", print_html(chat_page, html)).pages
-    assert expected in " ".join(text.split()) or has_mark(text)
+def test_merged_cell_without_borders_is_marked(chat_page):
+    header = "<table cellpadding=9 style='break-after:page'><tr><td>Crop<td>Bud<td>Flower<td>Fruit"
+    bodies = [
+        "<tr><td>Oil<td>1<td>2<td>3<tr><td>Soap<td colspan=3 align=center>No",
+        "<tr><td>Oil<td>1<td>2<td rowspan=2>21<tr><td>Soap<td>3<td>4",
+        "<tr><td rowspan=2>Oil<td>1<td>2<td rowspan=2>21<tr><td>3<td>4",
+        "<tr><td rowspan=3>Oil<td>1<td>2<td rowspan=3>21<tr><td>3<td>4<tr><td>5<td>6",
+    ]
+    html = "".join(f"{header}{body}<tr><td>Lime<td>7<td>8<td>9</table>" for body in bodies)
+    pages = read_with_page(chat_page, "a.pdf", print_html(chat_page, html)).pages
+    assert [has_mark(text) for text in pages] == [True] * len(bodies), pages
+
+
+def test_text_box_interrupts_no_sentence(chat_page):
+    note = "40 ml is the most for a knapsack of 15 L"
+    for style in ("float:right", "float:left", "float:right;border:1px solid;font-size:13px"):
+        html = (
+            f"<p>{PROSE * 2}<span style='{style};width:120px;margin:4px'>{note}</span>{PROSE * 6}"
+        )
+        [text] = read_with_page(chat_page, "a.pdf", print_html(chat_page, html)).pages
+        before, box, after = " ".join(text.split()).partition(f"[text box: {note}]")
+        assert box and before.endswith(". "), text
+        assert (before + after).split() == PROSE.split() * 8
+
+
+def test_tight_columns_without_space_glyphs_stay_apart(chat_page):
+    """As in TeX, positions separate the words, and the gutter is as wide as two spaces."""
+    columns = [["use 2 kg on the", "old and wet soil"], ["use 5 kg on all", "the new fields"]]
+    operators = [
+        f"1 0 0 1 {50 + 106 * index} {700 - 12 * line_index} Tm "
+        f"[({line.ljust(16, 'x').replace(' ', ') -600 (')})] TJ"
+        for index, lines in enumerate(columns)
+        for line_index, line in enumerate(lines)
+    ]
+    content = make_pdf([f"/F2 10 Tf {' '.join(operators)}".encode()])
+    [text] = read_with_page(chat_page, "a.pdf", content).pages
+    assert text.replace("x", "") == " | ".join(map(" ".join, columns))
+
+
+def test_values_after_a_word_keep_their_header_and_columns(chat_page):
+    header = ["Item", "Retail", "Bulk", "Member"]
+    for price in ("KSh 100", "R$ 1,50", "max. 2 L"):
+        pages = [[header, ["Seed", *[price] * 3]], [["Urea", price, "", price]] * 2]
+        content = make_pdf([place_rows(pages[0], 90), place_rows(pages[1])])
+        text = read_with_page(chat_page, "a.pdf", content).pages[1]
+        assert text.splitlines() == [" | ".join(header), *[f"Urea | {price} | | {price}"] * 2]
 
 
 def test_generated_tables_have_no_unmarked_change(chat_page, tmp_path):
@@ -341,7 +377,6 @@ def test_generated_tables_have_no_unmarked_change(chat_page, tmp_path):
         assert sum(map(has_mark, reading.pages)) <= MAX_MARKED_FRACTION * len(tables)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/pdf-adjacent-cells-merge.md")
-def test_touching_cells_without_other_evidence_are_separated(chat_page):
+def test_touching_cells_without_other_evidence_are_marked(chat_page):
     [text] = read_with_page(chat_page, "a.pdf", make_touching_cells(["Rice", "1", "200"])).pages
-    assert text == "Rice | 1 | 200" or has_mark(text)
+    assert text == "Rice | 1[unreadable: digits that may be in two cells]200"

@@ -9,6 +9,9 @@ const WINGDINGS_CODES = "\x6f\x71\xa8\xfd\xfe\xfb\xfc\x6c\x6e\x76\xa7\xd8\xe0";
 // Raised text that changes no value: the suffix of an ordinal, or a sign that is always raised.
 const UNMARKED_SUPERSCRIPT = /^(st|nd|rd|th|er|re|ère|e|ème|[ºª°◦∘®™©*†‡§'′″’]+)$/;
 const NOTICE_MARK = /\[(unreadable: [^\]\n]+|columns unclear|rows unclear)\]/g;
+// Any other word before a number may be a heading's, as in "Plot 2". library/table_context.cc has the same currencies.
+const CURRENCY = /\p{Lu}{0,3}\p{Sc}|(Sh|[KTU][Ss]h)s?\.?|Rs\.?|Rp\.?|Bs\.?|Gs\.?|S\/\.?|F?CFA|Birr|BOB|BRL|COP|ETB|EUR|GHS|GTQ|HNL|INR|KES|MWK|MXN|MZN|NGN|PEN|PHP|RWF|TZS|UGX|USD|XAF|XOF|ZAR|ZMW/u;
+const VALUE = new RegExp(String.raw`^(\[(struck out|in \w+|shaded [\w ]+): )*[-−–+<>≤≥~]?(${CURRENCY.source})?\s?\d[\d.,\s]*(\S*\s?\S*)$`, "u");
 const MAX_EXCERPT_COUNT = 3;
 const EXCERPT_LENGTH = 30;
 
@@ -30,6 +33,22 @@ export class DocumentError extends Error {
 // Returns the mark that stands for a construct which may hold a value, such as "picture".
 export function markUnreadable(construct) {
   return `[unreadable: ${construct}]`;
+}
+
+// Whether `text` is a number, with at most a currency before it and a unit after it, in any marks that enclose it.
+export function isValue({text}) {
+  return VALUE.test(text);
+}
+
+export function removeNumbers(text) {
+  return text.replace(/[\d.,\s]/g, "");
+}
+
+// A header has no values, except for years. A number with other words, such as "max. 2 L", is a value if one of
+// `bodyTexts` has the same words beside a number.
+export function isHeader(texts, bodyTexts = []) {
+  const hasFormOfBody = (text) => /\d/.test(text) && bodyTexts.some((other) => /\d/.test(other) && removeNumbers(other) === removeNumbers(text));
+  return !texts.slice(1).some((text) => (isValue({text}) || hasFormOfBody(text)) && !/^(19|20)\d\d$/.test(text));
 }
 
 // Returns the character with the code `code & 0xff` in the font Symbol or Wingdings, or undefined.

@@ -101,7 +101,7 @@ function findPageColor({document, marginsById}) {
 }
 
 function formatDocument(parts) {
-  const styleSheet = new StyleSheet(parts.styles);
+  const styleSheet = new StyleSheet(parts.styles, parts.document);
   const context = {styleSheet, numbering: new Numbering(parts.numbering, styleSheet), notes: new NoteList(parts)};
   const background = findPageColor(parts);
   const sections = listSections(findChild(parts.document, "body"));

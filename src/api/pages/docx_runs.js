@@ -1,6 +1,7 @@
 // Converts a DOCX paragraph's runs to text. A run has a `text`, and the members of StyleSheet.resolveRun unless it is a mark.
 
-import {MIN_FONT_SIZE, UNDERLINED_SIGNS, convertSymbolCode, formatRuns, groupAdjacent, markUnreadable} from "./document_text.js";
+import {formatColoredRuns} from "./document_colors.js";
+import {MIN_FONT_SIZE, UNDERLINED_SIGNS, convertSymbolCode, groupAdjacent, markUnreadable} from "./document_text.js";
 
 // These fonts store a character as its code, or as U+F000 plus its code.
 const SYMBOL_FONT = /^(symbol( ?mt)?|w[ie](ng|b)dings.*|.*dingbats.*|marlett|monotype sorts|mt extra|bookshelf symbol.*|ms reference specialty)$/i;
@@ -67,9 +68,10 @@ function markDoubts(runs) {
   });
 }
 
-export function formatParagraphRuns(allRuns) {
+// `commonColor` gets no label.
+export function formatParagraphRuns(allRuns, commonColor) {
   const runs = markDoubts(allRuns.filter(({text}) => text));
   applyPositions(runs);
   applyUnderlinedSigns(runs);
-  return formatRuns(runs.flatMap((run, index) => [{text: markDigitBoundary(runs[index - 1], run)}, run]));
+  return formatColoredRuns(runs.flatMap((run, index) => [{text: markDigitBoundary(runs[index - 1], run)}, run]), commonColor);
 }

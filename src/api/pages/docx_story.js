@@ -1,15 +1,17 @@
 // Reads one story of a DOCX file: its body, a header, a footer, a note or a text box. An element that is neither read
 // here nor listed as invisible in docx_package.js gets a mark.
 
+import {findCommonColor, getShadingName} from "./document_colors.js";
 import {markUnreadable} from "./document_text.js";
+import {isCutOff} from "./docx_clipping.js";
 import {inspectDrawing} from "./docx_drawings.js";
 import {formatEquation} from "./docx_equations.js";
 import {FieldStack} from "./docx_fields.js";
 import {formatLabel} from "./docx_numbering.js";
 import {findChild, listChildren} from "./docx_package.js";
 import {convertCharacter, convertText, formatParagraphRuns} from "./docx_runs.js";
-import {findProperty, getShadingColor} from "./docx_styles.js";
-import {joinLines, markTabbedRows, readTable} from "./docx_tables.js";
+import {findProperty, getShadingColor, parseShading} from "./docx_styles.js";
+import {joinLines, labelParagraph, markTabbedRows, readTable} from "./docx_tables.js";
 
 const CHARACTERS_BY_ELEMENT = new Map(Object.entries({tab: "\t", ptab: "\t", br: "\n", cr: "\n", noBreakHyphen: "-", pgNum: " "}));
 const NOTE_REFERENCE = /^(footnote|endnote|comment)Reference$/;
@@ -52,9 +54,10 @@ export class StoryReader {
     this.#isInMargin = isInMargin;
   }
 
-  // Returns the text of `elements`, which are painted over the color `background`.
-  readText(elements, background) {
-    const text = joinBlocks(this.#readBlocks(elements, background));
+  // Returns the text of `elements`, which are painted over the color `background`. `box` is as for isCutOff.
+  readText(elements, background, box) {
+    const blocks = this.#readBlocks(elements, background);
+    const text = joinBlocks(blocks.map((block) => (block.hasBodyFont && !this.#isInMargin ? labelParagraph(block) : block))) + (isCutOff(blocks, box) ? ` ${markUnreadable("cut-off text")}` : "");
     return this.#fields.isInInstruction() ? `${text}\n${markUnreadable("text in an unclosed field")}` : text;
   }
 
@@ -85,7 +88,8 @@ export class StoryReader {
     const {changesValues, hasShading} = this.#context.styleSheet.inspectTableStyle(element);
     const blocks = readTable(element, (cell, row) => {
       const shading = findProperty([findChild(cell, "tcPr"), findChild(row, "tblPrEx"), findChild(element, "tblPr")], "shd");
-      return this.#readBlocks(cell.children, getShadingColor(shading) ?? (hasShading ? "unknown" : background));
+      const cellBlocks = this.#readBlocks(cell.children, getShadingColor(shading) ?? (hasShading ? "unknown" : background));
+      return {blocks: cellBlocks, shading: getShadingName(parseShading(shading) ?? parseShading(findChild(cell, "p", "pPr", "shd")))};
     });
     return changesValues ? [...blocks, {text: markUnreadable("table style")}] : blocks;
   }
@@ -115,14 +119,16 @@ export class StoryReader {
 
   // Returns the paragraph's block, followed by those of the objects that are anchored in it.
   #finishParagraph({runs, floats}, paragraph) {
-    const text = formatParagraphRuns(runs);
+    const textColor = findCommonColor(runs);
+    const text = formatParagraphRuns(runs, textColor);
     const isSectionBreak = !text && findChild(paragraph?.propertyLists[0], "sectPr");
     const label = paragraph && !isSectionBreak ? this.#formatLabel(paragraph, text) : "";
     const {x, y} = findProperty(paragraph?.propertyLists ?? [], "framePr")?.attributes ?? {};
     const frameMark = parseFloat(x) || parseFloat(y) ? this.#markBareValue(text) : "";
-    // A line in an empty paragraph is a rule. Elsewhere it may strike out text.
-    const shownFloats = floats.filter(({isLine}) => !isLine || text.trim());
-    return [{text: label + text + frameMark, tabStops: paragraph && listTabStops(paragraph.propertyLists)}, ...shownFloats];
+    // In a paragraph with text, a rule may strike that out.
+    const shownFloats = floats.filter(({isRule}) => !isRule || text.trim());
+    const block = {text: label + text + frameMark, runs, textColor, hasBodyFont: runs.some((run) => run.hasBodyFont && run.text.trim())};
+    return [{...block, tabStops: paragraph && listTabStops(paragraph.propertyLists)}, ...shownFloats];
   }
 
   #formatLabel(paragraph, text) {
@@ -212,14 +218,14 @@ export class StoryReader {
 
   // Returns the text of an object in the line. A floating one follows its paragraph instead.
   #readDrawing(element, {floats}) {
-    const {isFloating, textBoxes, captions, mark, isLine} = inspectDrawing(element, this.#isInMargin);
-    const readTextBox = ({children}) => new StoryReader(this.#context, this.#isInMargin).readText(children, "unknown").trim();
+    const {isFloating, textBoxes, captions, mark, isRule, textArea} = inspectDrawing(element, this.#isInMargin);
+    const readTextBox = ({children}) => new StoryReader(this.#context, this.#isInMargin).readText(children, "unknown", textArea).trim();
     const texts = [...textBoxes.map(readTextBox), ...captions].filter(Boolean);
     if (!isFloating && !texts.some((text) => text.includes(" | "))) {
       return texts.map((text) => `[text box: ${joinLines(text.split("\n"))}]`).join("") + (mark ?? "");
     }
     for (const text of texts) floats.push({text: text + this.#markBareValue(text), isTextBox: true});
-    if (mark) floats.push({text: mark, isLine});
+    if (mark) floats.push({text: mark, isRule});
     return isFloating ? "" : " ";
   }
 }

@@ -1,5 +1,6 @@
 // Resolves the formats of a DOCX file's paragraphs and runs through its styles (ECMA-376, part 1, 17.7).
 
+import {findBodyColor, findMode, getHighlightName, getTextColorName} from "./document_colors.js";
 import {findChild, getValue, hasDescendant, isEnabled, listChildren} from "./docx_package.js";
 
 const DEFAULT_FONT_SIZE = 20;
@@ -13,7 +14,11 @@ const KNOWN_RUN_PROPERTIES = new Set(
   rtl shadow smallCaps snapToGrid spacing specVanish szCs w webHidden
   cntxtAlts glow ligatures numForm numSpacing props3d reflection scene3d stylisticSets textFill textOutline`.split(/\s+/),
 );
-const HIGHLIGHT_COLORS = {black: "000000", white: "FFFFFF"};
+const HIGHLIGHT_COLORS = {
+  black: "000000", blue: "0000FF", cyan: "00FFFF", darkBlue: "000080", darkCyan: "008080", darkGray: "808080", darkGreen: "008000", darkMagenta: "800080",
+  darkRed: "800000", darkYellow: "808000", green: "00FF00", lightGray: "C0C0C0", magenta: "FF00FF", red: "FF0000", white: "FFFFFF", yellow: "FFFF00",
+};
+const PATTERN_COLOR = [128, 128, 128];
 
 function parseHalfPoints(value) {
   return parseFloat(value) * (HALF_POINTS_BY_UNIT[value?.slice(-2)] ?? 1);
@@ -32,8 +37,22 @@ export function findProperty(propertyLists, name) {
 export function getShadingColor(shading) {
   const {val = "clear", fill = "auto", color = "auto", themeFill} = shading?.attributes ?? {};
   if (val === "nil" || (val === "clear" && fill === "auto" && !themeFill)) return undefined;
-  const paintedColor = {clear: fill, solid: color}[val] ?? "auto";
+  const paintedColor = new Map([["clear", fill], ["solid", color]]).get(val) ?? "auto";
   return paintedColor === "auto" ? "unknown" : paintedColor.toUpperCase();
+}
+
+function parseColor(value) {
+  return /^[\da-f]{6}$/i.test(value) ? value.match(/../g).map((digits) => parseInt(digits, 16)) : undefined;
+}
+
+// Returns the color of the element `shd` for document_colors.js, or undefined. A pattern over no fill is gray.
+export function parseShading(shading) {
+  const color = getShadingColor(shading);
+  return color === "unknown" ? (parseColor(shading.attributes.fill?.replace(/ffffff/i, "")) ?? parseColor(shading.attributes.color) ?? PATTERN_COLOR) : parseColor(color);
+}
+
+function listRuns(element) {
+  return element.localName === "r" ? [element] : element.children.flatMap(listRuns);
 }
 
 // `slot` is "ascii" or "hAnsi". A theme's font is a text font.
@@ -53,14 +72,22 @@ export class StyleSheet {
   #stylesById = new Map();
   #defaultIdsByType = new Map();
   #defaults;
+  #bodyColor;
+  #bodySize;
 
-  constructor(root) {
+  // Most of the text of the element `document` has the body's color and size.
+  constructor(root, document) {
     this.#defaults = findChild(root, "docDefaults");
     for (const style of listChildren(root, "style")) {
       const {styleId, type = "paragraph", default: isDefault} = style.attributes;
       this.#stylesById.set(styleId, style);
       if (["1", "true", "on"].includes(isDefault)) this.#defaultIdsByType.set(type, styleId);
     }
+    const runs = listRuns(document).map((run) => {
+      return {text: findChild(run, "t")?.text ?? "", size: getValue(run, "rPr", "sz"), textColor: getTextColorName(parseColor(getValue(run, "rPr", "color")))};
+    });
+    this.#bodyColor = findBodyColor(runs);
+    this.#bodySize = parseHalfPoints(findMode(runs, ({size}) => size, ({text}) => text.length)) || this.resolveRun([], this.listStyles(undefined, "paragraph")).size;
   }
 
   // Returns the style `id`, or else the default of `type`, followed by its ancestors.
@@ -100,15 +127,23 @@ export class StyleSheet {
     const unknownProperty = lists.flatMap(({children}) => children).find(({localName}) => !KNOWN_RUN_PROPERTIES.has(localName));
     const highlight = getProperty("highlight") ?? "none";
     const shading = highlight === "none" ? getShadingColor(findProperty(lists, "shd")) : (HIGHLIGHT_COLORS[highlight] ?? "unknown");
+    const size = parseHalfPoints(getProperty("sz")) || DEFAULT_FONT_SIZE;
+    const isUnderlined = (getProperty("u") ?? "none") !== "none";
+    // The colors of a paragraph's style are decoration, and so is that of a link.
+    const ownLists = [...directLists, ...characterLists];
+    const textColor = getTextColorName(parseColor(findProperty(ownLists, "color")?.attributes.val));
     return {
+      textColor: textColor === this.#bodyColor || (isUnderlined && textColor === "blue") ? undefined : textColor,
+      shading: getHighlightName(parseColor(HIGHLIGHT_COLORS[highlight]) ?? parseShading(findProperty(ownLists, "shd"))),
+      hasBodyFont: size === this.#bodySize && !isEnabled(findProperty(lists, "b")),
       isHidden: isEnabled(findProperty(lists, "vanish")) && !hasConflict,
       isInvisible: getProperty("color")?.toUpperCase() === (shading ?? background),
       isWhite: getProperty("color")?.toUpperCase() === "FFFFFF",
       isStruck: isEnabled(findProperty(lists, "strike")) || isEnabled(findProperty(lists, "dstrike")),
-      isUnderlined: (getProperty("u") ?? "none") !== "none",
+      isUnderlined,
       script: {superscript: "super", subscript: "sub"}[getProperty("vertAlign")],
       position: parseHalfPoints(getProperty("position")) || 0,
-      size: parseHalfPoints(getProperty("sz")) || DEFAULT_FONT_SIZE,
+      size,
       asciiFont: findFontName(lists, "ascii"),
       otherFont: findFontName(lists, "hAnsi"),
       doubt: hasConflict ? "conflicting styles" : unknownProperty && `format ${unknownProperty.localName}`,

@@ -1,12 +1,15 @@
 // Converts a DOCX file's tables to lines (ECMA-376, part 1, 17.4). A block has a `text`, and may be a table (`isTable`),
-// a text box (`isTextBox`) or a paragraph with its `tabStops`.
+// a text box (`isTextBox`) or a paragraph with its `tabStops`, its `runs` and their common `textColor`, which has no label yet.
 
+import {findCommonColor, labelCells, labelColors} from "./document_colors.js";
 import {COLUMNS_UNCLEAR, DocumentError, groupAdjacent, markUnreadable} from "./document_text.js";
+import {isCutOff} from "./docx_clipping.js";
 import {findChild, getValue, isEnabled, listChildren} from "./docx_package.js";
 
 const MAX_COLUMN_COUNT = 1000;
 const MAX_CELL_COUNT = 5e6;
 const MAX_TABLE_LENGTH = 50e6;
+const TWIPS_PER_POINT = 20;
 // A grid column that is at most this part of each of its cells only results from borders that are out of line.
 const MAX_SLIVER_FRACTION = 0.4;
 const KNOWN_CHILDREN = new Set(["tblPr", "tblGrid", "tr", "tblPrEx", "trPr", "tc"]);
@@ -39,8 +42,29 @@ function markCrossedCell(cell, blocks) {
   return isCrossed && blocks.some(({text}) => /\d/.test(text)) ? [...blocks, {text: markUnreadable("crossed-out cell")}] : blocks;
 }
 
-// Sets the `blocks` of each cell. A merged cell shows those of its first row, unless that row is deleted.
-function readRows(table, readCell) {
+// Returns the cell's box for isCutOff, or undefined if its row grows with the text.
+function measureCell({element, start, end, isMerged}, row, offsets) {
+  const {val, hRule} = findChild(row, "trPr", "trHeight")?.attributes ?? {};
+  const isTurned = !["lrTb", "tb"].includes(getValue(element, "tcPr", "textDirection") ?? "lrTb");
+  if (hRule !== "exact" || isMerged || isTurned) return undefined;
+  const {type, w} = findChild(element, "tcPr", "tcW")?.attributes ?? {};
+  return {width: Math.max(offsets[end] - offsets[start] || 0, type === "dxa" ? w : 0) / TWIPS_PER_POINT || Infinity, height: val / TWIPS_PER_POINT};
+}
+
+export function labelParagraph(block) {
+  return {...block, text: block.text.replace(/[^\s](?:[^\t\n]*[^\s])?/g, (text) => labelColors(text, block)), textColor: undefined};
+}
+
+// Returns the cell's `blocks` and its `colors` for labelCells.
+function readCellContent(cell, row, offsets, readCell) {
+  const {blocks, shading} = readCell(cell.element, row);
+  const textColor = findCommonColor(blocks);
+  const marks = isCutOff(blocks, measureCell(cell, row, offsets)) ? [{text: markUnreadable("cut-off text")}] : [];
+  return {blocks: markCrossedCell(cell.element, [...(textColor ? blocks : blocks.map(labelParagraph)), ...marks]), colors: {textColor, shading}};
+}
+
+// Sets the `blocks` and `colors` of each cell. A merged cell shows those of its first row, unless that row is deleted.
+function readRows(table, offsets, readCell) {
   let cellsAbove = new Map();
   return listChildren(table, "tr").flatMap((row) => {
     const cells = locateCells(row).filter(({element}) => !findChild(element, "tcPr", "cellDel"));
@@ -52,7 +76,7 @@ function readRows(table, readCell) {
       const isContinuation = continuesMerge(cell.element, "vMerge") || findChild(cell.element, "tcPr", "cellMerge")?.attributes.vMerge === "cont";
       const above = isContinuation && cellsAbove.get(cell.start);
       cell.isMerged = Boolean(findChild(cell.element, "tcPr", "vMerge") ?? findChild(cell.element, "tcPr", "cellMerge"));
-      cell.blocks = above ? above.blocks : markCrossedCell(cell.element, readCell(cell.element, row));
+      Object.assign(cell, above ? {blocks: above.blocks, colors: above.colors} : readCellContent(cell, row, offsets, readCell));
       cell.isUnclear = Boolean(above) && (above.end !== cell.end || !above.isMerged);
     }
     cellsAbove = new Map(cells.map((cell) => [cell.start, cell]));
@@ -135,22 +159,23 @@ function formatGrid(rows, columns, offsets) {
   // The second row may subdivide the merged cells of the first.
   const headers = rows.slice(0, rows[1]?.length > rows[0].length ? 2 : 1).map((cells) => assignColumns(cells, columns));
   let length = 0;
-  const lines = rows.map((cells) => {
+  const gridRows = rows.map((cells) => {
     const [texts, indexes] = [formatCells(cells), assignColumns(cells, columns)];
     // A cell that is as wide as the table belongs to no column, and is not repeated.
     const values = indexes.every((index) => index === 0) ? columns.map((_, column) => (column === 0 ? texts[0] : "")) : indexes.map((index) => texts[index] ?? "");
     length += values.reduce((sum, value) => sum + value.length, 0);
     if (length > MAX_TABLE_LENGTH) throw new DocumentError("tooLong", `a table has over ${MAX_TABLE_LENGTH} characters`);
     const isUnclear = cells.some((cell) => cell.isUnclear) || hasOversizedCell(cells, offsets) || headers.some((header) => straddlesHeader(indexes, header, texts));
-    return values.join(" | ") + (isUnclear ? ` ${COLUMNS_UNCLEAR}` : "");
+    return {cells: values.map((text, column) => ({...cells[indexes[column]]?.colors, text})), isUnclear};
   });
+  const lines = labelCells(gridRows.map(({cells}) => cells)).map((texts, index) => texts.join(" | ") + (gridRows[index].isUnclear ? ` ${COLUMNS_UNCLEAR}` : ""));
   return {text: lines.join("\n"), isTable: true};
 }
 
-// Returns the table's blocks. `readCell(cell, row)` returns those of a cell. Rows of one cell above the header are titles.
+// Returns the table's blocks. `readCell(cell, row)` returns a cell's `blocks` and `shading`. Rows of one cell above the header are titles.
 export function readTable(table, readCell) {
-  const rows = readRows(table, readCell);
   const offsets = listGridOffsets(table);
+  const rows = readRows(table, offsets, readCell);
   const columns = selectColumns(rows, offsets);
   const headerIndex = rows.findIndex((cells) => columns.length > 1 && assignColumns(cells, columns).some((index) => index !== 0));
   const blocks = rows.slice(0, headerIndex < 0 ? rows.length : headerIndex).flatMap(([cell]) => cell.blocks);

@@ -43,9 +43,13 @@ function createFieldLabel(annotation, box, text, glyphIndex) {
   return {...box, right, bottom: box.top + Math.min(getHeight(box), 2.5 * FIELD_FONT_SIZE), text: fullText};
 }
 
-function strikeQuadrilaterals({quadPoints, rect}, transform, glyphIndex) {
+export function listAnnotationBoxes({quadPoints, rect}, transform) {
   const rectangles = quadPoints?.map(([, second, third]) => [third.x, third.y, second.x, second.y]) ?? [rect];
-  for (const box of rectangles.map((rectangle) => transformRectangle(transform, rectangle))) {
+  return rectangles.map((rectangle) => transformRectangle(transform, rectangle));
+}
+
+function strikeQuadrilaterals(annotation, transform, glyphIndex) {
+  for (const box of listAnnotationBoxes(annotation, transform)) {
     for (const glyph of glyphIndex.findBoxes(box)) glyph.isStruck ||= containsPoint(box, getCenter(glyph));
   }
 }

@@ -1,7 +1,8 @@
 // Joins upright glyphs that follow each other in the content and on the page into chunks, which never span two cells.
 // A chunk is a box with `glyphs`, `baseline`, `size`, `order`, and the `spaceCount` before it.
 
-import {MIN_FONT_SIZE, formatRuns, groupAdjacent, markUnreadable} from "./document_text.js";
+import {findCommonColor, formatColoredRuns} from "./document_colors.js";
+import {MIN_FONT_SIZE, groupAdjacent, markUnreadable} from "./document_text.js";
 import {BoxIndex, getCenter, getHeight, getWidth, uniteBoxes} from "./pdf_geometry.js";
 
 // These distances are in font sizes.
@@ -182,15 +183,15 @@ export function listRuns(chunk) {
     const growsWithinNumber = !script && previousRun?.glyphSize < MAX_SCRIPT_SIZE_RATIO * glyph.size && !previousRun.script && separatesDigits(previousRun, glyph);
     if (growsWithinNumber) runs.push({text: "; ", isStruck: glyph.isStruck});
     if (glyph.mayStartCell) runs.push({text: markUnreadable("digits that may be in two cells")});
-    runs.push({text: glyph.text, script, isStruck: glyph.isStruck, glyphSize: glyph.size, glyph});
+    runs.push({text: glyph.text, script, isStruck: glyph.isStruck, textColor: glyph.textColor, shading: glyph.shading, glyphSize: glyph.size, glyph});
   });
   return runs;
 }
 
-// Glyphs are painted from the left, whatever their script.
+// Glyphs are painted from the left, whatever their script. A color that all of them share gets no label.
 export function formatChunk(chunk) {
   const mark = chunk.size < MIN_FONT_SIZE && chunk.glyphs.some(({text}) => /[\p{L}\p{N}]/u.test(text)) ? markUnreadable("tiny text") : "";
-  const text = (formatRuns(listRuns(chunk)) + mark).replace(/\u00ad/g, "-").replace(/[ﬀ-ﬆ]/g, (ligature) => ligature.normalize("NFKC"));
+  const text = (formatColoredRuns(listRuns(chunk), findCommonColor(chunk.glyphs)) + mark).replace(/\u00ad/g, "-").replace(/[ﬀ-ﬆ]/g, (ligature) => ligature.normalize("NFKC"));
   return text.replace(RIGHT_TO_LEFT_RUN, (run) => [...run].reverse().join("")).replace(/\ufffd([\s\ufffd]*\ufffd)?/g, markUnreadable("characters"));
 }
 

@@ -1,14 +1,17 @@
 // Finds the tables among rows without a grid of rules, and each cell's column. A PDF has no empty cells, so they are
 // restored from the positions, and a row whose columns are uncertain is marked.
-// A table has its `columns`, each with `left` and `right`, and its `rows`, each with `texts` and an optional `mark`.
+// A table has its `columns`, each with `left` and `right`, and its `rows`, each with `texts`, `colors` and an optional `mark`.
 
-import {COLUMNS_UNCLEAR, ROWS_UNCLEAR} from "./document_text.js";
-import {clusterHorizontally, overlapsHorizontally} from "./pdf_geometry.js";
-import {formatCells, isValue} from "./pdf_rows.js";
+import {findCommonColor, labelColors} from "./document_colors.js";
+import {COLUMNS_UNCLEAR, ROWS_UNCLEAR, isHeader, isValue} from "./document_text.js";
+import {findShading} from "./pdf_colors.js";
+import {clusterHorizontally, overlapsHorizontally, uniteBoxes} from "./pdf_geometry.js";
+import {formatCells} from "./pdf_rows.js";
 
 // These distances are in font sizes.
 const MAX_CLOSE_ROW_DISTANCE = 3;
 const MAX_ROW_DISTANCE = 10;
+const MAX_ALIGNMENT_ERROR = 0.3;
 // Of a distance between rows to the usual one.
 const MAX_ROW_DISTANCE_RATIO = 1.45;
 const MAX_HEADING_LENGTH = 40;
@@ -17,11 +20,6 @@ const DOT_LEADER = /\.{5}|(\. ){3}\./;
 
 const listOverlapping = (cell, others) => others.filter((other) => overlapsHorizontally(cell, other));
 const listTexts = ({cells}) => cells.map(({fragments}) => fragments[0].text);
-
-// A header has no values, except for years.
-export function isHeader(texts) {
-  return !texts.slice(1).some((text) => isValue({text}) && !/^(19|20)\d\d$/.test(text));
-}
 
 function measureDistance(above, below) {
   return (below.lines[0].baseline - above.lines.at(-1).baseline) / below.lines[0].size;
@@ -145,37 +143,78 @@ function needsNoColumns(texts) {
   return hasLabels(texts) || (texts.length === 2 && texts[1].split(" ").length >= MIN_EXPLANATION_WORD_COUNT);
 }
 
-function formatRow(row, rows, columns) {
-  const {texts, isUnclear} = formatCells(row.cells.map(({fragments}) => fragments));
-  const mark = row.isUnclear || isUnclear ? ROWS_UNCLEAR : undefined;
-  const isUpperHeader = row === rows[0] && !needsNoColumns(texts) && rows.length > 2 && [texts, listTexts(rows[1])].every((headings) => isHeader(headings) && headings.every(({length}) => length <= MAX_HEADING_LENGTH));
-  if (rows.every((other) => hasLabels(listTexts(other)))) return {texts, mark};
-  const indexes = locateCells(row, columns, isUpperHeader ? rows[1].cells : []);
-  if (indexes) return {texts: columns.map((_, index) => texts[indexes.findIndex((span) => span.includes(index))] ?? ""), mark};
-  return {texts, mark: needsNoColumns(texts) || isFullRow(row, rows, columns) ? mark : COLUMNS_UNCLEAR};
+// A merged cell is centered on all its columns. Returns whether a cell of `row` beside an empty one lacks the
+// alignment that the other cells of its column share.
+function maySpanColumns(row, rows, columns) {
+  const isEmpty = (column) => column && listOverlapping(column, row.cells).length === 0;
+  return row !== rows[0] && columns.some((column, index) => {
+    const [cell] = listOverlapping(column, row.cells);
+    if (!cell || index === 0 || !((index > 1 && isEmpty(columns[index - 1])) || isEmpty(columns[index + 1]))) return false;
+    const others = rows.slice(1).flatMap(({cells}) => (cells.length > row.cells.length ? listOverlapping(column, cells) : []));
+    const tolerance = MAX_ALIGNMENT_ERROR * row.lines[0].size;
+    const isAlignedWith = (first, boxes) => [({left}) => left, ({right}) => right, ({left, right}) => (left + right) / 2].some((getEdge) => boxes.every((box) => Math.abs(getEdge(box) - getEdge(first)) < tolerance));
+    const sharesStart = rows.some((other) => other !== row && other.cells.some(({left}) => Math.abs(left - cell.left) < 0.1 * tolerance));
+    return others.length > 0 && !sharesStart && isAlignedWith(others[0], others) && !isAlignedWith(cell, others);
+  });
 }
 
-function buildTable(rows, contextRows = []) {
+// It is also centered on all its rows. Returns whether a cell of `row` lies between the baselines of two rows, which
+// have no other text in its column.
+function maySpanRows(row, rows) {
+  const [above, below] = [-1, 1].map((offset) => rows[rows.indexOf(row) + offset]);
+  const hasRoomFor = (cell, other) => other?.cells.length > 1 && listOverlapping(cell, other.cells).length === 0;
+  if (row === rows[0] || row.cells.some(({fragments}) => fragments.length > 1 || fragments[0].isOverlay)) return false;
+  if (row.lines.length > 1) return row.cells.some((cell) => cell.fragments[0].baseline > row.lines[0].baseline + row.lines[0].size / 2 && hasRoomFor(cell, below));
+  if (!row.cells.every((cell) => hasRoomFor(cell, above) && hasRoomFor(cell, below))) return false;
+  const distances = rows.slice(1).flatMap((other, index) => (other === row || other === below ? [] : [Math.abs(measureDistance(rows[index], other))]));
+  return measureDistance(above, below) < MAX_ROW_DISTANCE_RATIO * Math.min(...distances);
+}
+
+function formatRow(row, rows, columns, fillIndex) {
+  const {texts, isUnclear} = formatCells(row.cells.map(({fragments}) => fragments));
+  const colors = row.cells.map(({fragments}) => ({textColor: findCommonColor(fragments), shading: findShading(fragments[0], fillIndex)}));
+  const mark = row.isUnclear || isUnclear || maySpanRows(row, rows) ? ROWS_UNCLEAR : undefined;
+  const isUpperHeader = row === rows[0] && !needsNoColumns(texts) && rows.length > 2 && [texts, listTexts(rows[1])].every((headings) => isHeader(headings) && headings.every(({length}) => length <= MAX_HEADING_LENGTH));
+  if (rows.every((other) => hasLabels(listTexts(other)))) return {texts, colors, mark};
+  const indexes = locateCells(row, columns, isUpperHeader ? rows[1].cells : []);
+  if (!indexes) return {texts, colors, mark: needsNoColumns(texts) || isFullRow(row, rows, columns) ? mark : COLUMNS_UNCLEAR};
+  const cellIndexes = columns.map((_, index) => indexes.findIndex((span) => span.includes(index)));
+  const {top, bottom} = uniteBoxes(row.lines[0].fragments);
+  return {
+    texts: cellIndexes.map((index) => texts[index] ?? ""),
+    colors: cellIndexes.map((index, column) => colors[index] ?? {shading: findShading({...columns[column], top, bottom}, fillIndex)}),
+    mark: maySpanColumns(row, rows, columns) ? COLUMNS_UNCLEAR : mark,
+  };
+}
+
+function buildTable(rows, fillIndex, contextRows = []) {
   const allRows = [...contextRows, ...rows];
   const columns = findColumns(allRows);
-  return {columns, rows: rows.map((row) => formatRow(row, allRows, columns)), sourceRows: allRows.length > 60 ? [...allRows.slice(0, 10), ...allRows.slice(-50)] : allRows};
+  return {columns, rows: rows.map((row) => formatRow(row, allRows, columns, fillIndex)), sourceRows: allRows.length > 60 ? [...allRows.slice(0, 10), ...allRows.slice(-50)] : allRows};
 }
 
 // Rows without a header may continue `previous` after a subheading or a page break, and lack one of its columns.
 // If they have values but do not fit it, they are marked.
-function continueTable(rows, previous) {
-  const table = buildTable(rows);
-  if (!previous?.sourceRows || isHeader(listTexts(rows[0]))) return table;
-  const continuation = buildTable(rows, previous.sourceRows);
+function continueTable(rows, fillIndex, previous) {
+  const table = buildTable(rows, fillIndex);
+  if (!previous?.sourceRows || isHeader(listTexts(rows[0]), [previous.sourceRows.at(-1), ...rows.slice(1)].flatMap((row) => listTexts(row).slice(1)))) return table;
+  const continuation = buildTable(rows, fillIndex, previous.sourceRows);
   const fits = continuation.columns.length === previous.columns.length && continuation.rows.every(({mark}) => mark !== COLUMNS_UNCLEAR);
   if (fits) return continuation;
   if (!previous.isOpen || rows.length < 2 || table.columns.length >= previous.columns.length) return table;
   return {...table, rows: table.rows.map((row) => ({...row, mark: COLUMNS_UNCLEAR}))};
 }
 
+// The color of a whole line in another font than the body's is that of a heading or a caption.
+function formatLine({cells}) {
+  const {texts} = formatCells(cells.map(({fragments}) => fragments));
+  const findColor = ({fragments}) => (fragments[0].glyphs.some(({hasBodyFont}) => hasBodyFont) ? findCommonColor(fragments) : undefined);
+  return texts.map((text, index) => labelColors(text, {textColor: findColor(cells[index])})).join(" | ");
+}
+
 // Returns a block for each table and for each other row, with its `top`. Such a row's block has its `text`.
 // `context.table` is the last table before them, if any, and is updated.
-export function listBlocks(rows, context) {
+export function listBlocks(rows, fillIndex, context) {
   const groups = [];
   for (const row of rows) {
     const group = groups.at(-1);
@@ -184,8 +223,8 @@ export function listBlocks(rows, context) {
   }
   return groups.flatMap(({rows: groupRows, isTable}) => (isTable ? splitTables(groupRows) : [groupRows]).map((tableRows) => {
     const top = tableRows[0].lines[0].baseline;
-    if (!isTable) return {top, text: formatCells(tableRows[0].cells.map(({fragments}) => fragments)).texts.join(" | ")};
-    const table = {...continueTable(tableRows, context.table), top};
+    if (!isTable) return {top, text: formatLine(tableRows[0])};
+    const table = {...continueTable(tableRows, fillIndex, context.table), top};
     if (table.sourceRows.length > 1) context.table = table;
     return table;
   }));

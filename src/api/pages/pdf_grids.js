@@ -1,18 +1,19 @@
 // Finds the tables whose cells have borders. Their rules give the rows and columns, and the merged cells.
 
-import {ROWS_UNCLEAR, groupAdjacent} from "./document_text.js";
+import {findCommonColor} from "./document_colors.js";
+import {ROWS_UNCLEAR, groupAdjacent, isValue} from "./document_text.js";
+import {findShading} from "./pdf_colors.js";
 import {containsPoint, getCenter, getHeight, getWidth, listConnectedBoxes, uniteBoxes} from "./pdf_geometry.js";
 import {listLines} from "./pdf_lines.js";
-import {formatCells, isRowList, isValue, listRows} from "./pdf_rows.js";
+import {formatCells, isRowList, listRows} from "./pdf_rows.js";
 
 // These distances are in points. A double border is one border.
 const MAX_RULE_GAP = 2.5;
 const MAX_BORDER_WIDTH = 4.5;
 const MAX_SPACER_WIDTH = 9;
 const MAX_CELL_COUNT = 20_000;
-// These distances are in font sizes.
+// In font sizes.
 const MAX_CELL_LINE_DISTANCE = 1.4;
-const DIGIT_WIDTH = 0.5;
 
 const listFragments = (lines) => lines.flatMap(({fragments}) => fragments);
 
@@ -104,20 +105,29 @@ function splitBand(cells, isBody, page) {
   });
 }
 
-// A word processor breaks a number that is wider than its cell. Sets `fillsCell` for a fragment of one word that
-// leaves no room for another digit.
+// A word processor breaks a number that is wider than its cell. Sets `freeWidth`, the room in its cell, for a
+// fragment of one word.
 function detectFilledCells(cells, {xs}) {
   const entries = cells.flatMap(({lines, columns}) => {
     return listFragments(lines).map((fragment) => ({fragment, left: fragment.left - xs[columns[0]].max, right: xs[columns.at(-1) + 1].min - fragment.right}));
   });
   const padding = entries.reduce((min, {left, right}) => Math.min(min, left, right), Infinity);
-  for (const {fragment, left, right} of entries) fragment.fillsCell = !fragment.text.includes(" ") && left + right - 2 * padding < DIGIT_WIDTH * fragment.size;
+  for (const {fragment, left, right} of entries) if (!fragment.glyphs.some(({isSeparator}) => isSeparator)) fragment.freeWidth = left + right - 2 * padding;
+}
+
+// Whether `chunk` is the mark for rectangles that are only the shading of empty cells.
+function isCellShading({rectangles}, {xs, ys}) {
+  const isOnBorder = (borders, position) => borders.some(({min, max}) => position > min - MAX_RULE_GAP && position < max + MAX_RULE_GAP);
+  const fillsCells = ({left, top, right, bottom}) => [left, right].every((x) => isOnBorder(xs, x)) && [top, bottom].every((y) => isOnBorder(ys, y));
+  // Word paints the shading again behind each line of the cell.
+  const cellRectangles = rectangles?.filter(fillsCells) ?? [];
+  return rectangles?.every((rectangle) => cellRectangles.some((cell) => containsPoint(cell, getCenter(rectangle))));
 }
 
 // Returns the table, or null if the rules only frame text or other tables.
 function buildGridTable(grid, chunks, page) {
   const cells = mergeCells(grid);
-  for (const chunk of chunks) cells[findInterval(grid.ys, getCenter(chunk)[1])][findInterval(grid.xs, getCenter(chunk)[0])].chunks.push(chunk);
+  for (const chunk of chunks.filter((other) => !isCellShading(other, grid))) cells[findInterval(grid.ys, getCenter(chunk)[1])][findInterval(grid.xs, getCenter(chunk)[0])].chunks.push(chunk);
   const distinctCells = [...new Set(cells.flat())];
   for (const cell of distinctCells) cell.lines = listLines(cell.chunks, page);
   detectFilledCells(distinctCells, grid);
@@ -131,14 +141,18 @@ function buildGridTable(grid, chunks, page) {
   // The space between separate borders is no column.
   const columnIndexes = [...grid.xs.slice(1).keys()].filter((index) => grid.xs[index + 1].min - grid.xs[index].max > MAX_SPACER_WIDTH || cells.some((row) => row[index].columns.length === 1 && row[index].chunks.length > 0));
   const isSpacerRow = (index) => grid.ys[index + 1].min - grid.ys[index].max < MAX_BORDER_WIDTH;
-  const rows = bands.flatMap((band, index) => (lineCounts[index] === 0 || isSpacerRow(index) ? [] : splitBand(columnIndexes.map((column) => band[column]), lineCounts[index] >= lineCount / 2, page)));
-  return {
-    columns: columnIndexes.map((index) => ({left: grid.xs[index].max, right: grid.xs[index + 1].min})),
-    rows: rows.map((row) => {
+  const columns = columnIndexes.map((index) => ({left: grid.xs[index].max, right: grid.xs[index + 1].min}));
+  const rows = bands.flatMap((band, index) => {
+    if (lineCounts[index] === 0 || isSpacerRow(index)) return [];
+    const bandRows = splitBand(columnIndexes.map((column) => band[column]), lineCounts[index] >= lineCount / 2, page);
+    return bandRows.map((row) => {
       const {texts, isUnclear} = formatCells(row.cells);
-      return {texts, mark: isUnclear || row.isUnclear ? ROWS_UNCLEAR : undefined};
-    }),
-  };
+      const {top, bottom} = bandRows.length > 1 ? uniteBoxes(row.cells.flat().filter(({spansRows}) => !spansRows)) : {top: grid.ys[index].max, bottom: grid.ys[index + 1].min};
+      const colors = row.cells.map((fragments, column) => ({textColor: findCommonColor(fragments), shading: findShading({...columns[column], top, bottom}, page.fillIndex)}));
+      return {texts, colors, mark: isUnclear || row.isUnclear ? ROWS_UNCLEAR : undefined};
+    });
+  });
+  return {columns, rows};
 }
 
 // Returns the `tables`, each also a box with an `order`, and the `chunks` outside them. A grid within another one's

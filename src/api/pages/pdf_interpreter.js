@@ -1,6 +1,6 @@
 // Executes a page's operator list, and records what it paints. Each record is a box with its `order` of painting:
 //   glyphs   `text`, the origin `x` and `y`, `angle`, `width`, `size`, `color`, `isInvisible`, `isClipped`, `isStruck`,
-//            `annotationId`, `letterSpacing`, and the indexes of its text object and operator in `objectIndex` and `operatorIndex`
+//            `annotationId`, `fontName`, `letterSpacing`, and the indexes of its text object and operator in `objectIndex` and `operatorIndex`
 //   rules    horizontal and vertical lines, with their `color`
 //   areas    `kind` ("rectangle", "shape" or "image"), `color` (null if unknown), `isOpaque`, `isFilled` and `annotationId`
 
@@ -167,8 +167,8 @@ class Interpreter {
     this.moveText(0, -this.#state.leading);
   }
 
-  setFont(_, size) {
-    this.#state.fontSize = size;
+  setFont(fontName, fontSize) {
+    Object.assign(this.#state, {fontName, fontSize});
   }
 
   setLeading(leading) {
@@ -282,7 +282,7 @@ class Interpreter {
     const scale = Math.hypot(a, b);
     const height = (Math.abs(a * d - b * c) / scale) * size;
     if (!(height > 0)) return;
-    const {renderingMode, fillColor, strokeColor, fillAlpha, strokeAlpha, clip, annotationId} = this.#state;
+    const {renderingMode, fillColor, strokeColor, fillAlpha, strokeAlpha, clip, annotationId, fontName} = this.#state;
     // The matrix of a Type 3 font may mirror its glyphs, so their top is taken from the direction of the line.
     const [upX, upY] = [(GLYPH_HEIGHT * height * b) / scale, (-GLYPH_HEIGHT * height * a) / scale];
     const [left, right] = [Math.min(a * width, 0) + Math.min(upX, 0) + x, Math.max(a * width, 0) + Math.max(upX, 0) + x];
@@ -293,7 +293,7 @@ class Interpreter {
       color: renderingMode === 0 ? fillColor : isStroked ? strokeColor : null,
       isInvisible: INVISIBLE_MODES.includes(renderingMode) || (isStroked ? strokeAlpha : fillAlpha) === 0,
       isStruck: false, isClipped: !containsPoint(clip, [(left + right) / 2, (top + bottom) / 2]),
-      order: this.#order++, objectIndex: this.#objectIndex, operatorIndex, annotationId,
+      order: this.#order++, objectIndex: this.#objectIndex, operatorIndex, annotationId, fontName,
     });
   }
 

@@ -1,12 +1,15 @@
 // Turns what a page shows into its text: lines, and tables with " | " between the cells of a row.
 
+import {labelCells} from "./document_colors.js";
+import {isHeader, removeNumbers} from "./document_text.js";
 import {createChunk, formatChunk, labelFootnotes, listChunks} from "./pdf_chunks.js";
-import {isHeader, listBlocks} from "./pdf_columns.js";
+import {listBlocks} from "./pdf_columns.js";
 import {BoxIndex, getCenter, getHeight, overlapsHorizontally, transformBox, transformPoint, uniteBoxes} from "./pdf_geometry.js";
 import {extractGrids} from "./pdf_grids.js";
 import {GLYPH_HEIGHT} from "./pdf_interpreter.js";
 import {listLines, splitFlows} from "./pdf_lines.js";
-import {isValue, listRows} from "./pdf_rows.js";
+import {listRows} from "./pdf_rows.js";
+import {extractTextBoxes} from "./pdf_text_boxes.js";
 
 // The lines of a scan are not exactly horizontal.
 const ANGLE_STEP_DEGREES = 5;
@@ -25,9 +28,9 @@ function createRotation(degrees) {
 
 // Returns the `chunks` and `rules` in the coordinates of text with the direction `degrees`, and the `page` for listLines.
 // It moves the boxes of `glyphs` to those coordinates.
-function createFrame(degrees, glyphs, pageRules) {
+function createFrame(degrees, glyphs, graphics) {
   const rotation = createRotation(degrees);
-  const rules = degrees % 90 === 0 ? pageRules.map((rule) => transformBox(rotation, rule)) : [];
+  const [rules, fills] = [graphics.rules, graphics.fills].map((boxes) => (degrees % 90 === 0 ? boxes.map((box) => ({...box, ...transformBox(rotation, box)})) : []));
   const uprightGlyphs = glyphs.map((glyph) => {
     const [left, baseline] = transformPoint(rotation, glyph.x, glyph.y);
     return Object.assign(glyph, {left, right: left + glyph.width, top: baseline - GLYPH_HEIGHT * glyph.size, bottom: baseline, baseline});
@@ -37,24 +40,25 @@ function createFrame(degrees, glyphs, pageRules) {
   const spaceCount = glyphs.filter(({text}) => text === " ").length;
   // TeX separates words only by their positions.
   const omitsSpaces = chunks.flatMap((chunk) => chunk.glyphs.filter(({isSeparator}) => isSeparator)).length > 2 * spaceCount;
-  return {degrees, rules, chunks, page: {ruleIndex, hasSpaceGlyphs: spaceCount > 0 && !omitsSpaces, omitsSpaces}};
+  return {degrees, rules, chunks, page: {ruleIndex, fillIndex: new BoxIndex(fills), hasSpaceGlyphs: spaceCount > 0 && !omitsSpaces, omitsSpaces}};
 }
 
 // Returns a chunk for `label`, a box with a text, on the baseline of the nearest text beside it.
 function placeLabel(label, chunkIndex) {
-  const {left, right, top, bottom, text, order} = label;
+  const {left, right, top, bottom, text, order, rectangles} = label;
   const middle = getCenter(label)[1];
   const measureDistance = (chunk) => Math.max(chunk.left - right, left - chunk.right, 0) + 10 * Math.abs(getCenter(chunk)[1] - middle);
   const [neighbor] = chunkIndex.findBoxes({left: left - 400, right: right + 400, top, bottom}).sort((a, b) => measureDistance(a) - measureDistance(b));
   const {baseline, size} = neighbor ?? {baseline: middle + 0.3 * DEFAULT_FONT_SIZE, size: DEFAULT_FONT_SIZE};
   const glyph = {left, right, top: Math.max(top, baseline - size), bottom: Math.min(bottom, baseline), baseline, size, text, order: order ?? Infinity};
-  return {...createChunk(glyph), isLabel: true, isOverlay: true, isTall: getHeight(label) > MAX_INLINE_HEIGHT && !label.isHeading};
+  return {...createChunk(glyph), rectangles, isLabel: true, isOverlay: true, isTall: getHeight(label) > MAX_INLINE_HEIGHT && !label.isHeading};
 }
 
 // Returns the blocks of one column of text from the top. A table with a grid, and a tall picture, share no line.
 function layOutFlow(flow, page, context) {
   const separateBlocks = flow.filter(({table, isTall}) => table || isTall);
-  const blocks = listBlocks(listRows(listLines(flow.filter(({table, isTall}) => !table && !isTall), page), page.ruleIndex), context);
+  const textBoxes = extractTextBoxes(listLines(flow.filter(({table, isTall}) => !table && !isTall), page));
+  const blocks = [...listBlocks(listRows(textBoxes.lines, page.ruleIndex), page.fillIndex, context), ...textBoxes.blocks];
   for (const chunk of separateBlocks) blocks.push(chunk.table ?? {top: chunk.top, text: formatChunk(chunk)});
   return blocks.sort((a, b) => a.top - b.top);
 }
@@ -81,44 +85,47 @@ function listTurnedHeadings({degrees, chunks, page}, textBox) {
   return labels.every((label) => overlapsHorizontally(label, textBox) && label.text.length < 50) ? labels : null;
 }
 
-// Returns the page's blocks, each with a `text`, or with the `rows` and `columns` of a table. `labels` are boxes
-// with a text. `context.table` is the last table of the previous page, if any, and is updated.
-export function layOutPage(glyphs, rules, labels, context) {
+// Returns the page's blocks, each with a `text`, or with the `rows` and `columns` of a table. `graphics` has the
+// `rules` and `fills`, and `labels` are boxes with a text. `context.table` is the last table of the previous page, if any, and is updated.
+export function layOutPage(glyphs, graphics, labels, context) {
   const glyphsByDirection = new Map([[0, []]]);
   for (const glyph of glyphs) glyphsByDirection.get(findDirection(glyph))?.push(glyph) ?? glyphsByDirection.set(findDirection(glyph), [glyph]);
   const groups = [...glyphsByDirection].sort((a, b) => b[1].length - a[1].length);
   const textBox = uniteBoxes(groups[0][1]);
-  const [main, ...turnedFrames] = groups.map(([degrees, frameGlyphs]) => createFrame(degrees, frameGlyphs, rules));
+  const [main, ...turnedFrames] = groups.map(([degrees, frameGlyphs]) => createFrame(degrees, frameGlyphs, graphics));
   const headings = turnedFrames.map((frame) => listTurnedHeadings(frame, textBox));
   const chunkIndex = new BoxIndex(main.chunks);
   const rotation = createRotation(main.degrees);
-  for (const label of [...labels, ...headings.flatMap((list) => list ?? [])]) main.chunks.push(placeLabel({...label, ...transformBox(rotation, label)}, chunkIndex));
+  for (const label of [...labels, ...headings.flatMap((list) => list ?? [])]) {
+    main.chunks.push(placeLabel({...label, ...transformBox(rotation, label), rectangles: label.rectangles?.map((box) => transformBox(rotation, box))}, chunkIndex));
+  }
   return [main, ...turnedFrames.filter((_, index) => !headings[index])].flatMap((frame) => layOutFrame(frame, frame === main ? context : {}));
 }
 
-function formatRow({texts, mark}) {
-  return texts.map((text) => text.replaceAll("|", "¦")).join(" | ") + (mark ? ` ${mark}` : "");
+function formatTable({rows}) {
+  const cells = rows.map(({texts, colors}) => texts.map((text, index) => ({...colors[index], text: text.replaceAll("|", "¦")})));
+  return labelCells(cells).map((texts, index) => texts.join(" | ") + (rows[index].mark ? ` ${rows[index].mark}` : "")).join("\n");
 }
 
 const isTable = (block) => block.rows?.length > 1;
-const formatBlock = (block) => block.text ?? block.rows.map(formatRow).join("\n");
+const formatBlock = (block) => block.text ?? formatTable(block);
 const removeDigits = (block) => formatBlock(block).replace(/\d+/g, "");
 
 const isSubheading = ({texts}) => texts.slice(1).every((text) => !text || text === texts[0]);
-const removeNumbers = (text) => text.replace(/[\d.,\s]/g, "");
+const listValueTexts = (rows) => rows.flatMap(({texts}) => texts.slice(1));
 
 // Whether each value of `row` has a unit that its column of `table` lacks, as the headings "25 kg" and "50 kg" do.
 function hasOtherUnits({texts}, table) {
   const isNewUnit = (text, index) => /\p{L}/u.test(text) && table.rows.every((row) => removeNumbers(row.texts[index] ?? "") !== removeNumbers(text));
-  return texts.every((text, index) => index === 0 || !isValue({text}) || isNewUnit(text, index));
+  return texts.every((text, index) => index === 0 || !/\d/.test(text) || isNewUnit(text, index));
 }
 
-// Returns the rows that apply at the end of `table`: its header, any later header, and the latest subheading.
-function listCurrentHeadings({rows}) {
-  const bodyIndex = rows.findIndex(({texts}) => !isHeader(texts));
+// Returns the rows that apply to the `nextRows` of `table`: its header, any later header, and the latest subheading.
+function listCurrentHeadings({rows}, nextRows) {
+  const bodyIndex = rows.findIndex(({texts}, index) => !isHeader(texts, index > 0 ? listValueTexts([...rows.slice(index + 1), ...nextRows]) : []));
   const header = rows.slice(0, Math.max(bodyIndex, 0)).filter((row) => !isSubheading(row));
   if (header.length === 0 || header.length > MAX_HEADER_ROW_COUNT) return [];
-  const laterHeader = rows.slice(bodyIndex).findLast((row) => isHeader(row.texts) && !isSubheading(row) && row.texts.slice(1).every(Boolean));
+  const laterHeader = rows.slice(bodyIndex).findLast((row) => isHeader(row.texts, listValueTexts([...rows.slice(bodyIndex).filter((other) => other !== row), ...nextRows])) && !isSubheading(row) && row.texts.slice(1).every(Boolean));
   const replacesHeader = header.length === 1 && laterHeader?.texts.some((text, index) => text === header[0].texts[index]);
   const headings = [...(replacesHeader ? [] : header), laterHeader, rows.findLast(isSubheading)];
   return rows.filter((row) => headings.includes(row));
@@ -129,9 +136,9 @@ function repeatHeader(blocks, previousBlocks) {
   const previous = previousBlocks.slice(-3).findLast(({rows}) => rows?.length > 1);
   const runningTexts = new Set(previousBlocks.filter((block) => !isTable(block)).map(removeDigits));
   const table = blocks.find((block) => isTable(block) || !runningTexts.has(removeDigits(block)));
-  if (!previous || table?.columns?.length !== previous.columns.length || isHeader(table.rows[0].texts)) return;
+  if (!previous || table?.columns?.length !== previous.columns.length || isHeader(table.rows[0].texts, listValueTexts([previous.rows.at(-1), ...table.rows.slice(1)]))) return;
   const hasSameColumns = table.columns.every((column, index) => overlapsHorizontally(column, previous.columns[index]));
-  if (hasSameColumns && !hasOtherUnits(table.rows[0], previous)) table.rows.unshift(...listCurrentHeadings(previous));
+  if (hasSameColumns && !hasOtherUnits(table.rows[0], previous)) table.rows.unshift(...listCurrentHeadings(previous, table.rows));
 }
 
 // Returns the text of `blocks`. An empty line separates two tables, so the first row of each is its header.

@@ -1,6 +1,7 @@
 // Arranges chunks into the page's columns of text, and into lines. A line has a `baseline`, a `size` and its
 // `fragments` from the left. A fragment is a chunk with a `text`, and a line has several only across a table's cells.
 
+import {findCommonColor} from "./document_colors.js";
 import {markUnreadable} from "./document_text.js";
 import {MAX_DIGIT_GAP, MAX_KERNING, MAX_SPACE_WIDTH, MIN_SPACE_WIDTH, appendChunk, formatChunk, hasRuleBetween, separatesDigits, splitChunk, startsAmount} from "./pdf_chunks.js";
 import {getCenter} from "./pdf_geometry.js";
@@ -12,6 +13,7 @@ const MAX_NUMBER_SPACE_WIDTH = 0.7;
 const MAX_ALIGNMENT_ERROR = 0.1;
 const MAX_NEIGHBOR_DISTANCE = 4;
 const MAX_TABLE_HEIGHT = 25;
+const MIN_WRAPPED_LINE_WIDTH = 5;
 // Of a wide gap between words to the usual one beside it.
 const MAX_WORD_GAP_RATIO = 1.8;
 const MAX_NEIGHBOR_COUNT = 12; // On each side.
@@ -84,8 +86,8 @@ function listJunctions({glyphs}) {
   return [...glyphs.keys()].filter((index) => index > 0 && isJunction(glyphs[index - 1], glyphs[index]));
 }
 
-// Returns 2 if, in the rows around the line at `lineIndex`, texts both end and start at `x`, and 1 for either of these.
-// Returns 0 otherwise, or if a row has a text across `x`.
+// Returns 2 if, in the rows around the line at `lineIndex`, texts both end and start at `x`, 1 for either of these, and
+// 0 for neither. Returns undefined outside a table, or if a row has a text across `x`.
 function countColumnEdges(lines, lineIndex, x) {
   const isAtEdge = (position) => Math.abs(position - x) < MAX_EDGE_ERROR_POINTS;
   const hasJunction = (chunk) => listJunctions(chunk).some((index) => isAtEdge(chunk.glyphs[index].left));
@@ -95,19 +97,22 @@ function countColumnEdges(lines, lineIndex, x) {
   for (const step of [-1, 1]) {
     let index = lineIndex + step;
     for (; lines[index] && !lines[index].chunks.some(isAcross) && Math.abs(index - lineIndex) <= MAX_NEIGHBOR_COUNT; index += step) chunks.push(...lines[index].chunks);
-    if (lines[index]?.chunks.length > 1 && lines[index].chunks.some(isAcross)) return 0;
+    if (lines[index]?.chunks.length > 1 && lines[index].chunks.some(isAcross)) return undefined;
   }
   const isInTable = lines.slice(Math.max(lineIndex - 3, 0), lineIndex + 4).some((line) => line.chunks.length > 1);
-  return isInTable ? ["left", "right"].filter((side) => chunks.some((chunk) => isAtEdge(chunk[side]) || hasJunction(chunk))).length : 0;
+  return isInTable ? ["left", "right"].filter((side) => chunks.some((chunk) => isAtEdge(chunk[side]) || hasJunction(chunk))).length : undefined;
 }
 
 // Without padding, a right-aligned cell touches a left-aligned one. Returns the chunks of `lines`, split there.
 function splitTouchingCells(lines) {
   return lines.flatMap(({chunks}, lineIndex) => chunks.flatMap((chunk) => {
-    const indexes = listJunctions(chunk).filter((index) => {
+    const junctions = listJunctions(chunk);
+    const indexes = junctions.filter((index) => {
       const [before, glyph] = chunk.glyphs.slice(index - 1, index + 1);
       const edgeCount = countColumnEdges(lines, lineIndex, glyph.left);
-      glyph.mayStartCell = edgeCount === 1 && separatesDigits(before, glyph);
+      // Without an edge, a change of the format explains a new text object, and so does a program that starts one for each glyph.
+      const isUnexplained = before.fontName === glyph.fontName && String(before.color) === String(glyph.color) && junctions.length === 1 && chunks.length > 1;
+      glyph.mayStartCell = (edgeCount === 1 || (edgeCount === 0 && isUnexplained)) && separatesDigits(before, glyph);
       return edgeCount === 2;
     });
     return indexes.length > 0 ? splitChunk(chunk, indexes) : [chunk];
@@ -125,6 +130,7 @@ function classifyGap(left, right, {ruleIndex, hasSpaceGlyphs, omitsSpaces}) {
   if (left.isLabel || right.isLabel) return gap > MAX_SPACE_WIDTH || separatesDigits(last, first) ? "cell" : "space";
   if (gap < -MAX_KERNING) return "overlap";
   if (gap < MIN_SPACE_WIDTH) return "none";
+  if (gap > MAX_DIGIT_GAP && (left.endsWrappedLine || right.startsWrappedLine)) return "cell";
   if (right.spaceCount === 1) return gap > MAX_JUSTIFIED_SPACE_WIDTH ? "cell" : "narrow";
   if (omitsSpaces && gap < MAX_NUMBER_SPACE_WIDTH) return "space";
   // TeX prints no spaces, not even in justified text.
@@ -158,13 +164,20 @@ function isFreeInLines(left, right, lines) {
 
 function resolveNarrowGaps({chunks, baseline, size}, gaps, neighbors, {hasSpaceGlyphs, omitsSpaces}) {
   const listWithin = (distance) => neighbors.filter((line) => line.chunks.length > 1 && Math.abs(line.baseline - baseline) < distance * size);
+  // Tall rows put the next line with cells far away.
+  const hasColumnsOf = (lines) => chunks.length > 2 && lines.filter((line) => line.chunks.length === chunks.length && chunks.slice(1).every((chunk, index) => continuesGap(chunks[index], chunk, line))).length > 1;
   const isColumnGap = (left, right) => {
-    if (isSeparateText(left, right) && isFreeInLines(left, right, listWithin(MAX_TABLE_HEIGHT))) return true;
+    const tableLines = listWithin(MAX_TABLE_HEIGHT);
+    if ((isSeparateText(left, right) || hasColumnsOf(tableLines)) && isFreeInLines(left, right, tableLines)) return true;
     return listWithin(MAX_NEIGHBOR_DISTANCE).some((line) => continuesGap(left, right, line));
   };
   const narrowIndexes = [...gaps.keys()].filter((index) => gaps[index] === "narrow");
   const measureWidth = (index) => (chunks[index + 1].left - chunks[index].right) / size;
-  const measureMaxWordGap = (index) => (MAX_WORD_GAP_RATIO * measureWordGap(chunks.slice(index, index + 2))) / size;
+  const measureMaxWordGap = (index) => {
+    const wordGap = measureWordGap(chunks.slice(index, index + 2)) / size;
+    // TeX stretches the space after a sentence three times as much as the others.
+    return Math.max(MAX_WORD_GAP_RATIO * wordGap, /\p{Ll}[.:?!]$/u.test(joinGlyphs(chunks[index])) ? 3 * wordGap - 0.5 : 0);
+  };
   const otherIndexes = narrowIndexes.filter((index) => (!omitsSpaces && isSeparateText(chunks[index], chunks[index + 1])) || measureWidth(index) > measureMaxWordGap(index));
   const alignedIndexes = otherIndexes.filter((index) => isColumnGap(chunks[index], chunks[index + 1]));
   const isRow = gaps.includes("cell") || alignedIndexes.length >= MIN_ALIGNED_GAP_FRACTION * otherIndexes.length;
@@ -197,12 +210,25 @@ function buildFragments({chunks}, gaps) {
     const hidesDigits = gap === "overlap" && [chunks[index - 1], chunk].every((other) => /\d/.test(joinGlyphs(other)));
     appendChunk(fragments.at(-1), chunk, hidesDigits ? ` ${markUnreadable("overlapping text")} ` : gap === "none" ? "" : " ");
   });
-  return joinListMarker(fragments).map((fragment) => ({...fragment, text: formatChunk(fragment)}));
+  return joinListMarker(fragments).map((fragment) => ({...fragment, text: formatChunk(fragment), textColor: findCommonColor(fragment.glyphs)}));
+}
+
+// Sets `endsWrappedLine` and `startsWrappedLine` where the content returns to the start of the next line. Any text
+// beyond those chunks belongs to another cell or column, however narrow the gap is.
+function detectWrappedLines(chunks) {
+  const paintedChunks = chunks.filter(({isOverlay}) => !isOverlay).sort((a, b) => a.order - b.order);
+  paintedChunks.slice(1).forEach((chunk, index) => {
+    const previous = paintedChunks[index];
+    const distance = (chunk.baseline - previous.baseline) / chunk.size;
+    const isText = [previous, chunk].every(({size}) => size > 0.9 * Math.max(previous.size, chunk.size)) && previous.right - chunk.left > MIN_WRAPPED_LINE_WIDTH * chunk.size;
+    previous.endsWrappedLine = chunk.startsWrappedLine = isText && distance > 0.85 && distance < 2;
+  });
+  return chunks;
 }
 
 // Returns the lines of `chunks` from the top. `page` has the `ruleIndex`, `hasSpaceGlyphs` and `omitsSpaces`.
 export function listLines(chunks, page) {
-  const lines = groupByBaseline(splitTouchingCells(groupByBaseline(chunks)));
+  const lines = groupByBaseline(detectWrappedLines(splitTouchingCells(groupByBaseline(chunks))));
   return lines.map((line, index) => {
     const gaps = line.chunks.slice(1).map((chunk, position) => classifyGap(line.chunks[position], chunk, page));
     resolveNarrowGaps(line, gaps, lines.slice(Math.max(index - MAX_NEIGHBOR_COUNT, 0), index + MAX_NEIGHBOR_COUNT + 1).filter((other) => other !== line), page);

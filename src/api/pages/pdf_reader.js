@@ -2,6 +2,7 @@
 
 import {DocumentError, markUnreadable} from "./document_text.js";
 import {applyAnnotations, removeDecorations} from "./pdf_annotations.js";
+import {applyColors} from "./pdf_colors.js";
 import {installPdfHooks, parserState} from "./pdf_hooks.js";
 import {interpretPage} from "./pdf_interpreter.js";
 import {formatBlocks, layOutPage} from "./pdf_layout.js";
@@ -32,8 +33,9 @@ async function readPage(page, layers, context) {
   const {glyphs, labels, comments} = applyAnnotations(shownGlyphs, content.glyphs, annotations, viewport.transform);
   if (!hasReadableText([...glyphs, ...labels], content.areas, viewport)) return null;
   const pictures = listPictures(content.areas, shownGlyphs, {left: 0, top: 0, right: viewport.width, bottom: viewport.height});
+  const fills = applyColors(glyphs, content.areas, annotations, viewport.transform);
   if (parserState.isDamaged) comments.push(markUnreadable("damaged part of the page"));
-  return [...layOutPage(glyphs, rules, [...labels, ...pictures], context), ...comments.map((text) => ({text}))];
+  return [...layOutPage(glyphs, {rules, fills}, [...labels, ...pictures], context), ...comments.map((text) => ({text}))];
 }
 
 async function readPages(pdf, maxTextLength) {

@@ -1,7 +1,8 @@
 // Groups a table's lines into rows, so that a cell of several lines stays in its row. A row has its `lines`, its
 // `cells` from the left, and `isUnclear`. A cell has `left`, `right` and its `fragments` from the top.
 
-import {markUnreadable} from "./document_text.js";
+import {findCommonColor, labelColors} from "./document_colors.js";
+import {isValue, markUnreadable} from "./document_text.js";
 import {clusterHorizontally, getHeight, getWidth, overlapsHorizontally} from "./pdf_geometry.js";
 
 // These distances are in font sizes.
@@ -10,12 +11,11 @@ const MAX_LINE_DISTANCE = 1.7;
 const MAX_AMBIGUOUS_LINE_DISTANCE = 1.35;
 // Of the distance between a cell's lines to that between rows.
 const MAX_LINE_TO_ROW_RATIO = 0.93;
+const MAX_PADDING_ERROR_POINTS = 0.3;
 const MAX_LIST_CELL_LENGTH = 40;
 const MAX_CELL_LIST_LENGTH = 4;
 const MIN_WRAPPED_WORD_COUNT = 3;
 
-// A number, with at most a unit.
-export const isValue = ({text}) => /^(\[struck out: )?[-−–+<>≤≥~$€£]?\s?\d[\d.,\s]*(\S*\s?\S*)$/.test(text);
 const continuesPhrase = (above, below) => /^[\p{Ll}(]/u.test(below.text) || /[,/&-]$/.test(above.text);
 const measureDistance = (above, below) => (below.baseline - above.baseline) / Math.max(above.size, below.size);
 const listFragments = (lines) => lines.flatMap(({fragments}) => fragments);
@@ -30,12 +30,14 @@ export function createRow(lines, isUnclear = false) {
 // Joins the lines of a cell, which may have several fragments each. Numbers of two lines must not become one.
 function joinCellLines(fragments, isList) {
   const separate = (above, below) => {
-    const separatesNumbers = /\d[.,]?$/.test(above.text) && /^[-−+.,]?\d/.test(below.text);
-    if (separatesNumbers) return above.fillsCell ? ` ${markUnreadable("number that may continue in the next line")} ` : "; ";
+    const continuesNumber = /\d/.test(above.text) && /[\d.,−–-]/.test(above.glyphs.at(-1).text) && /^[-−–+.,]?\d|^[.,]$/.test(below.glyphs.slice(0, 2).map(({text}) => text).join(""));
+    if (continuesNumber && above.freeWidth < getWidth(below.glyphs[0]) + MAX_PADDING_ERROR_POINTS) return ` ${markUnreadable("number that may continue in the next line")} `;
+    if (/\d[.,]?$/.test(above.text) && /^[-−+.,]?\d/.test(below.text)) return "; ";
     const isItem = isValue(below) ? /\d/.test(above.text) : !/\d$/.test(above.text) && !continuesPhrase(above, below);
     return isList && isItem && !/[,;]$/.test(above.text) ? "; " : " ";
   };
-  return fragments.map((fragment, index) => (index > 0 ? separate(fragments[index - 1], fragment) : "") + fragment.text).join("");
+  const hasCommonColor = Boolean(findCommonColor(fragments));
+  return fragments.map((fragment, index) => (index > 0 ? separate(fragments[index - 1], fragment) : "") + labelColors(fragment.text, hasCommonColor ? {} : fragment)).join("");
 }
 
 // Returns the text of each of `cells`, which are lists of fragments, and `isUnclear` if two of them list values or
@@ -84,7 +86,9 @@ function splitBand(lines, mayBeRowList, ruleIndex) {
     const box = {left: below.left, right: below.right, top: above.baseline + 0.3 * above.size, bottom: below.baseline - 0.7 * below.size};
     return box.top < box.bottom && ruleIndex.findBoxes(box).some((rule) => getWidth(rule) > getHeight(rule));
   };
-  row.isUnclear = row.cells.length > 2 && row.cells.some(({fragments}) => fragments.slice(1).some((fragment, index) => hasRuleAbove(fragment, fragments[index])));
+  const isPaintedBetween = (above, below) => listFragments(lines).some(({order, isOverlay, baseline}) => !isOverlay && order > above.order && order < below.order && baseline > above.baseline - 1);
+  const separatesRows = (above, below) => hasRuleAbove(below, above) || (isValue(above) && isValue(below) && isPaintedBetween(above, below));
+  row.isUnclear = row.cells.length > 2 && row.cells.some(({fragments}) => fragments.slice(1).some((fragment, index) => separatesRows(fragments[index], fragment)));
   const hasMergedCells = lines.some(({fragments}) => row.cells.some((cell) => fragments.filter((fragment) => overlapsHorizontally(fragment, cell)).length > 1));
   if (row.cells.length > 1 && !hasMergedCells && !(mayBeRowList && isRowList(lines))) return [row];
   const overlapsNext = (index) => lines[index] && lines[index + 1] && measureDistance(lines[index], lines[index + 1]) < MIN_LINE_DISTANCE;

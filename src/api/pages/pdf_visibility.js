@@ -135,6 +135,7 @@ function isLogo(box, pageBox, textBox, glyphIndex) {
 }
 
 // Returns a box with a `text` for each image or drawing that is no background. Only a logo's text has no notice.
+// It has `rectangles` if it consists only of those.
 export function listPictures(areas, glyphs, pageBox) {
   const inkedGlyphs = glyphs.filter((glyph) => !isBlank(glyph));
   const glyphIndex = new BoxIndex(inkedGlyphs);
@@ -146,6 +147,7 @@ export function listPictures(areas, glyphs, pageBox) {
     if (maxSize < MIN_BULLET_SIZE) return [];
     const isBullet = maxSize <= MAX_BULLET_SIZE && minSize > 0.9 * maxSize && glyphIndex.findBoxes(box).length === 0;
     if (isBullet) return [{...box, text: "•"}];
-    return [{...box, text: isLogo(box, pageBox, textBox, glyphIndex) ? "[picture]" : markUnreadable("picture")}];
+    const rectangles = members.every(({kind}) => kind === "rectangle") ? members : undefined;
+    return [{...box, rectangles, text: isLogo(box, pageBox, textBox, glyphIndex) ? "[picture]" : markUnreadable("picture")}];
   });
 }

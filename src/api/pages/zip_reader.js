@@ -8,6 +8,18 @@ const END_RECORD_SIZE = 22;
 const CENTRAL_HEADER_SIZE = 46;
 const LOCAL_HEADER_SIZE = 30;
 const GZIP_HEADER = Uint8Array.of(0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0);
+const MAX_STORED_BLOCK_SIZE = 0xffff;
+
+// Returns the parts of a deflate stream that holds `data` without compression (RFC 1951, 3.2.4).
+function listStoredBlocks(data) {
+  const parts = [];
+  for (let offset = 0; offset <= data.length; offset += MAX_STORED_BLOCK_SIZE) {
+    const block = data.subarray(offset, offset + MAX_STORED_BLOCK_SIZE);
+    const {length} = block;
+    parts.push(Uint8Array.of(length < MAX_STORED_BLOCK_SIZE, length, length >> 8, ~length, ~length >> 8), block);
+  }
+  return parts;
+}
 
 // A damaged archive causes a RangeError or a TypeError.
 export class ZipArchive {
@@ -38,10 +50,10 @@ export class ZipArchive {
     const local = this.#readUint32(header + 42);
     const start = local + LOCAL_HEADER_SIZE + this.#readUint16(local + 26) + this.#readUint16(local + 28);
     const data = this.#bytes.subarray(start, start + this.#readUint32(header + 20));
-    if (this.#readUint16(header + 10) === 0) return new Blob([data]).text();
+    const blocks = this.#readUint16(header + 10) === 0 ? listStoredBlocks(data) : [data];
     // A gzip stream ends with the same CRC and size.
     const trailer = [16, 24].map((offset) => this.#bytes.subarray(header + offset, header + offset + 4));
-    const reader = new Blob([GZIP_HEADER, data, ...trailer]).stream().pipeThrough(new DecompressionStream("gzip")).getReader();
+    const reader = new Blob([GZIP_HEADER, ...blocks, ...trailer]).stream().pipeThrough(new DecompressionStream("gzip")).getReader();
     const chunks = [];
     for (let size = 0, result; !(result = await reader.read()).done; chunks.push(result.value)) {
       if ((size += result.value.length) > MAX_MEMBER_BYTES) throw new DocumentError("tooLong", `${name} has over ${MAX_MEMBER_BYTES} bytes`);

@@ -1,0 +1,130 @@
+// Names the colors that distinguish some words or cells from the others, as in "[in red: oil]" and "[shaded green: 12]".
+// The PDF and DOCX readers share it. A color is an array of three bytes, and has no name if it is black or white.
+
+import {formatRuns, groupAdjacent, isHeader} from "./document_text.js";
+
+// The upper limit of each hue, in degrees.
+const HUES = [[15, "red"], [46, "orange"], [70, "yellow"], [170, "green"], [255, "blue"], [335, "purple"], [361, "red"]];
+// These limits are byte values.
+const MIN_TEXT_CHROMA = 60;
+const MIN_SHADING_CHROMA = 15;
+const MIN_GRAY_TEXT = 120;
+const MAX_GRAY_TEXT = 200;
+const MAX_GRAY_SHADING = 244;
+const MIN_LIGHT_SHADING = 170;
+// Of the cells in a color's rows. Other colors may cover the rest.
+const MIN_PATTERN_FRACTION = 0.7;
+const MIN_BODY_COLOR_FRACTION = 0.75;
+
+function findHueName(color, minChroma) {
+  const [red, green, blue] = color;
+  if (Math.max(...color) - Math.min(...color) < minChroma) return undefined;
+  const degrees = ((Math.atan2(Math.sqrt(3) * (green - blue), 2 * red - green - blue) * 180) / Math.PI + 360) % 360;
+  return HUES.find(([limit]) => degrees < limit)?.[1];
+}
+
+export function getTextColorName(color) {
+  if (!color) return undefined;
+  return findHueName(color, MIN_TEXT_CHROMA) ?? (color[1] >= MIN_GRAY_TEXT && color[1] <= MAX_GRAY_TEXT ? "gray" : undefined);
+}
+
+export function getShadingName(color) {
+  const name = color && (findHueName(color, MIN_SHADING_CHROMA) ?? (color[1] <= MAX_GRAY_SHADING ? "gray" : undefined));
+  return name ? (Math.min(...color) >= MIN_LIGHT_SHADING ? "light " : "") + name : undefined;
+}
+
+// Light gray is the usual background of code and of form fields.
+export function getHighlightName(color) {
+  const name = getShadingName(color);
+  return name === "light gray" ? undefined : name;
+}
+
+// Returns the most frequent key of `elements`, of which each counts `getWeight(element)` times.
+export function findMode(elements, getKey, getWeight = () => 1) {
+  const weights = new Map();
+  for (const element of elements) weights.set(getKey(element), (weights.get(getKey(element)) ?? 0) + getWeight(element));
+  return [...weights].reduce((mode, entry) => (entry[1] > mode[1] ? entry : mode), [undefined, 0])[0];
+}
+
+// Returns the `textColor` that nearly all of the `text` of `parts` has, which distinguishes nothing.
+export function findBodyColor(parts) {
+  const color = findMode(parts, ({textColor}) => textColor, ({text}) => text.length);
+  const countCharacters = (list) => list.reduce((sum, {text}) => sum + text.length, 0);
+  return countCharacters(parts.filter(({textColor}) => textColor === color)) >= MIN_BODY_COLOR_FRACTION * countCharacters(parts) ? color : undefined;
+}
+
+// Returns the `textColor` that all of `parts` with a visible `text` share, or undefined.
+export function findCommonColor(parts) {
+  const colors = new Set(parts.filter(({text}) => text.trim()).map(({textColor}) => textColor));
+  return colors.size === 1 ? [...colors][0] : undefined;
+}
+
+export function labelColors(text, {textColor, shading}) {
+  const label = textColor && text ? `[in ${textColor}: ${text}]` : text;
+  return shading ? `[shaded ${shading}${label ? ": " : ""}${label}]` : label;
+}
+
+// As formatRuns, for runs that may also have the names `textColor` and `shading`. A label encloses whole words, so it
+// never splits a number. The caller labels `commonColor`, if that is no decoration.
+export function formatColoredRuns(runs, commonColor) {
+  if (runs.every(({textColor, shading}) => !shading && (!textColor || textColor === commonColor))) return formatRuns(runs);
+  const tokens = runs.flatMap((run) => (run.text.match(/\s+|(\[[^\]]*\]|\S)+/g) ?? []).map((text) => ({...run, text})));
+  const words = groupAdjacent(tokens, ({text}) => !text.trim()).map((parts) => {
+    const findColor = (key) => parts.find((part) => part[key] && /[^\s•]/.test(part.text))?.[key];
+    const colors = {textColor: commonColor ? undefined : findColor("textColor"), shading: findColor("shading")};
+    return {parts, colors, key: JSON.stringify(colors)};
+  });
+  words.forEach((word, index) => {
+    const isInPhrase = word.parts.every(({text}) => /^[ \xa0]+$/.test(text)) && words[index - 1]?.key === words[index + 1]?.key;
+    if (isInPhrase && index > 0) word.key = words[index - 1].key;
+  });
+  const texts = groupAdjacent(words, ({key}) => key).map((phrase) => {
+    const [, content, punctuation] = /^([^]+?)([.,;:]?)$/.exec(formatRuns(phrase.flatMap(({parts}) => parts)));
+    return labelColors(content, phrase[0].colors) + punctuation;
+  });
+  return texts.join("");
+}
+
+// Whether `name` fills all of `rows`, which have `colors`, or is a stripe: the header's hue, gray
+// or a light color other than red, in every second row.
+function isPattern(name, rows, isThemeColor) {
+  const coloredRows = rows.filter(({colors}) => colors.includes(name));
+  const colors = coloredRows.flatMap((row) => row.colors.slice(1));
+  const fillsRows = colors.every(Boolean) && colors.filter((color) => color === name).length >= MIN_PATTERN_FRACTION * colors.length;
+  const alternates = rows.every((row, index) => !row.followsBodyRow || row.colors.includes(name) !== rows[index - 1].colors.includes(name));
+  if (coloredRows.length === rows.length) return fillsRows && (rows.length > 1 || isThemeColor);
+  return fillsRows && alternates && (isThemeColor || (coloredRows.length > 1 && /^light (?!red)/.test(name)));
+}
+
+// Returns for each cell of `rows` its member `key`, or undefined if that is the color of a header, a subheading, a
+// total or a pattern.
+function selectCellColors(rows, key) {
+  const entries = rows.map((cells) => ({texts: cells.map(({text}) => text), colors: cells.map((cell) => cell[key])}));
+  const getHue = (name) => name?.split(" ").at(-1);
+  const themeHues = new Set(["gray", ...rows[0].flatMap(({textColor, shading}) => [textColor, shading].filter(Boolean).map(getHue))]);
+  let isInHeader = true;
+  const isHeading = entries.map(({texts, colors}, index) => {
+    const isColored = colors.every((color, column) => !texts[column] || (index === 0 ? color : themeHues.has(getHue(color))));
+    const continuesHeader = !texts[0] || texts[0] === entries[0].texts[0] || String(colors) === String(entries[0].colors);
+    isInHeader &&= isHeader(texts) && (isColored ? continuesHeader : index === 0 && !colors.some(Boolean));
+    const isUniform = colors[0] && colors.every((color, column) => color === colors[0] || (key === "textColor" && !texts[column]));
+    const isSubheading = texts.every((text) => !text || text === texts[0]);
+    const isTotal = index === rows.length - 1 && themeHues.has(getHue(colors[0])) && entries.slice(1, -1).every((other) => other.colors.at(-1) !== colors[0]);
+    return isInHeader || (isUniform && (isSubheading || isTotal));
+  });
+  const body = entries.map((entry, index) => ({...entry, followsBodyRow: index > 0 && !isHeading[index - 1]})).filter((_, index) => !isHeading[index]);
+  // A first column in one color has the headings of the rows. A form has more such columns, between those of its values.
+  const headingColor = body.length > 1 || entries[0].colors[0] ? body[0]?.colors[0] : undefined;
+  const hasHeadings = (column) => body.every(({colors}) => colors[column] === headingColor && (column === 0 || (colors[column - 1] !== headingColor && column + 1 < colors.length)));
+  const headingColumns = hasHeadings(0) ? [...entries[0].colors.keys()].filter(hasHeadings) : [];
+  for (const {colors} of body) for (const column of headingColumns) colors[column] = undefined;
+  const names = [...new Set(body.flatMap(({colors}) => colors))].filter((name) => name && !isPattern(name, body, themeHues.has(getHue(name))));
+  return entries.map(({colors}, index) => colors.map((color) => (!isHeading[index] && names.includes(color) ? color : undefined)));
+}
+
+// Returns the texts of a table's `rows` with labels. A cell has a `text`, and may have a `textColor` and a `shading`.
+export function labelCells(rows) {
+  if (rows.length === 0) return [];
+  const [textColors, shadings] = ["textColor", "shading"].map((key) => selectCellColors(rows, key));
+  return rows.map((cells, row) => cells.map(({text}, column) => labelColors(text, {textColor: textColors[row][column], shading: shadings[row][column]})));
+}
