@@ -153,6 +153,17 @@ bool BlockArchive::RestoreBlocks(uint32_t recipient, std::span<const Digest> nam
   return true;
 }
 
+uint32_t BlockArchive::FindNextSavedBlock(uint32_t recipient, std::span<const Digest> names,
+                                          uint32_t first_index) const {
+  if (!IsOpen() || allowance_.IsSuspended()) return 0;
+  for (uint32_t offset = 1; offset < names.size(); ++offset) {
+    const Digest& name = names[offset];
+    if (!reads_.contains({recipient, name}) && files_.HasFile(ComputeFileId(name)))
+      return first_index + offset;
+  }
+  return 0;
+}
+
 void BlockArchive::ReadBlock(uint32_t recipient, const Digest& name, uint32_t index) {
   reads_[{recipient, name}] = std::nullopt;
   files_.ReadFile(ComputeFileId(name), ComputeFileKey(name),

@@ -32,6 +32,10 @@ class BlockArchive final : private CoordinatorObserver {
   // gives it to the cache of coordinator `recipient`. Returns whether the first block is on its
   // way.
   bool RestoreBlocks(uint32_t recipient, std::span<const Digest> names, uint32_t first_index);
+  // Returns the index of the first block of `names`, after the one at `first_index`, that
+  // RestoreBlocks would read for `recipient`; 0 if there is none.
+  uint32_t FindNextSavedBlock(uint32_t recipient, std::span<const Digest> names,
+                              uint32_t first_index) const;
   uint64_t GetSavedCount() const { return saved_count_; }
   uint64_t GetRestoredCount() const { return restored_count_; }
   // No file can be validated without the audit ledger.

@@ -56,6 +56,9 @@ class CachedSequence {
   std::span<const Digest> GetReusableNames() const;
   // Returns whether `name` is one of GetReusableNames() and has block index `index`.
   bool NeedsBlock(const Digest& name, uint32_t index) const;
+  // The first block that a disk has beyond the one at which the last lookup ended, or 0.
+  uint32_t GetNextSavedIndex() const { return next_saved_index_; }
+  void SetNextSavedIndex(uint32_t index) { next_saved_index_ = index; }
   // Appends the next blocks for as long as the cache has them.
   void AttachCachedBlocks();
   // Forgets every position from block `block_count` on.
@@ -145,6 +148,7 @@ class CachedSequence {
   std::vector<BlockPin> blocks_;
   std::vector<OpenBlock> open_blocks_;
   uint32_t computed_count_ = 0;
+  uint32_t next_saved_index_ = 0;
   Provenance provenance_;
 
   // Of the prepared chunk.

@@ -13,6 +13,13 @@ constexpr uint64_t kReplyTimeoutTicks = ConvertToTicks(std::chrono::seconds(2));
 // block itself.
 constexpr uint64_t kPendingTimeoutTicks = ConvertToTicks(std::chrono::seconds(30));
 
+void RecordSavedBlock(uint32_t index, CachedSequence& sequence) {
+  const uint32_t previous_index = sequence.GetNextSavedIndex();
+  const size_t block_count = sequence.GetBlocks().size();
+  if (index > block_count && (previous_index <= block_count || index < previous_index))
+    sequence.SetNextSavedIndex(index);
+}
+
 }  // namespace
 
 PrefixExchange::PrefixExchange(BlockCache& cache, CoordinatorLinks& peers, BlockArchive* archive,
@@ -23,6 +30,7 @@ PrefixExchange::PrefixExchange(BlockCache& cache, CoordinatorLinks& peers, Block
 
 bool PrefixExchange::StartLookup(const std::shared_ptr<CachedSequence>& sequence,
                                  std::function<void()> on_done) {
+  sequence->SetNextSavedIndex(0);
   return SendQuery(
       {.sequence = sequence, .on_done = std::move(on_done), .progress_tick = peers_.GetTick()});
 }
@@ -89,7 +97,16 @@ void PrefixExchange::AnswerQuery(uint32_t peer, const proto::PrefixQuery& query)
   proto::CacheExchangeMessage message;
   message.mutable_prefix_reply()->set_query_id(query.query_id());
   message.mutable_prefix_reply()->set_is_pending(is_pending);
+  message.mutable_prefix_reply()->set_next_saved_index(
+      is_pending
+          ? 0
+          : FindNextSavedBlock(peer, std::span(names).subspan(index - query.first_index()), index));
   peers_.SendMessage(peer, message);
+}
+
+uint32_t PrefixExchange::FindNextSavedBlock(uint32_t recipient, std::span<const Digest> names,
+                                            uint32_t first_index) const {
+  return archive_ ? archive_->FindNextSavedBlock(recipient, names, first_index) : 0;
 }
 
 // A write to a device that was excluded meanwhile is never acknowledged.
@@ -124,6 +141,7 @@ void PrefixExchange::HandleReply(const proto::PrefixReply& reply) {
     lookups_.insert(std::move(entry));
     return;
   }
+  RecordSavedBlock(reply.next_saved_index(), *sequence);
   SkipPeer(lookup);
   ContinueLookup(lookup);
 }
@@ -134,6 +152,7 @@ bool PrefixExchange::AttachBlocks(CachedSequence& sequence, Lookup& lookup) cons
   if (sequence.GetComputedCount() <= computed_count) return false;
   lookup.progress_tick = peers_.GetTick();
   lookup.miss_count = 0;
+  sequence.SetNextSavedIndex(0);
   return true;
 }
 
@@ -155,7 +174,12 @@ bool PrefixExchange::SendQuery(Lookup lookup) {
   }
   const uint32_t count = peers_.GetCoordinatorCount();
   while (lookup.miss_count < count && !peers_.IsResponsive(lookup.peer)) SkipPeer(lookup);
-  if (names.empty() || lookup.miss_count >= count) return false;
+  if (names.empty()) return false;
+  if (lookup.miss_count >= count) {
+    RecordSavedBlock(FindNextSavedBlock(peers_.GetOwnId(), names, sequence->GetBlocks().size()),
+                     *sequence);
+    return false;
+  }
 
   proto::CacheExchangeMessage message;
   proto::PrefixQuery& query = *message.mutable_prefix_query();

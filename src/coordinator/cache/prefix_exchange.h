@@ -30,6 +30,7 @@ class PrefixExchange final : private CoordinatorObserver {
   // them, until all peers in succession have had neither the next block nor an intent to compute
   // it. `sequence` must not be in a pass until `on_done` runs, which never happens before this
   // returns. Returns false, and starts nothing, if there is no block to ask for or no peer to ask.
+  // In both cases it sets the sequence's next saved index, from which another lookup can continue.
   bool StartLookup(const std::shared_ptr<CachedSequence>& sequence, std::function<void()> on_done);
   void HandleTick(bool is_owner_prefilling);
   // Returns whether a coordinator's disk cache has become available since the last call. It may
@@ -52,6 +53,8 @@ class PrefixExchange final : private CoordinatorObserver {
   void OnCoordinatorMessage(uint32_t peer, const proto::CacheExchangeMessage& message,
                             const SharedBytes& payload) override;
   void AnswerQuery(uint32_t peer, const proto::PrefixQuery& query);
+  uint32_t FindNextSavedBlock(uint32_t recipient, std::span<const Digest> names,
+                              uint32_t first_index) const;
   bool IsWritePending(const CacheBlock& block) const;
   // Returns whether `peer` must wait for a block that this coordinator lacks.
   bool ClaimBlock(uint32_t peer, const Digest& name, uint32_t index);

@@ -128,14 +128,22 @@ TEST_F(EngineDiskCacheTest, DamagedFilesOfAFewDevicesCostNothing) {
   EXPECT_THAT(accused_slots_, ::testing::IsEmpty());
 }
 
-TEST_F(EngineDiskCacheTest, KnownIssueOneLostFileDiscardsTheLaterBlocks) {
+TEST_F(EngineDiskCacheTest, LostMetadataFilesCostOnlyTheirBlocksOnAnyOwner) {
   SaveDocument();
   for (const auto& [name, block] : engines_[0]->engine.GetCache().GetBlocks()) {
     const Digest id = Hasher().AddText("codedlm metadata file").AddBytes(name).FinishDigest();
-    if (block.index == 2) cache_directories_[0].files.erase(FormatHex(id));
+    if (block.index == 2 || block.index == 6) cache_directories_[0].files.erase(FormatHex(id));
   }
-  CutPower();
-  EXPECT_EQ(AskAgain(0), 2 * model::kBlockPositions);
+  const auto remaining_files = cache_directories_[0].files;
+  // Each pass then ends at a block's boundary.
+  tuning_.max_pass_row_count = model::kBlockPositions;
+  tuning_.spreads_prompts = false;
+  for (const uint32_t owner : {0, 1}) {
+    engines_.clear();
+    cache_directories_[0].files = remaining_files;
+    CutPower();
+    EXPECT_EQ(AskAgain(owner), (kBlockCount - 2) * model::kBlockPositions) << "owner " << owner;
+  }
 }
 
 TEST_F(EngineDiskCacheTest, DamagedFilesOfAllNodesCostOnlyARecomputation) {

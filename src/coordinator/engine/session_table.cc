@@ -348,6 +348,10 @@ bool SessionTable::PrepareSession(const std::shared_ptr<Session>& session) {
     break;
   }
   sequence.AttachCachedBlocks();
+  // The blocks that no disk had are computed, and a disk has the following ones.
+  if (sequence.GetNextSavedIndex() > 0 &&
+      sequence.GetNextSavedIndex() <= sequence.GetBlocks().size())
+    session->lookup = Session::Lookup::kNotStarted;
   if (AwaitLocalBlock(*session)) return false;
 
   if (session->lookup == Session::Lookup::kNotStarted) {
