@@ -10,8 +10,9 @@ namespace {
 
 using State = DeviceRound::State;
 
-// A coordinator that leaves this much unread gets "not ready" instead of more shares.
+// A coordinator that leaves this much unread gets further shares only once it has read more.
 constexpr size_t kMaxUnsentBytes = size_t{32} << 20;
+constexpr Duration kCongestionPollInterval = std::chrono::milliseconds(5);
 // A bulk round runs when no other does, or after this many steps of others. Answers on three owners
 // leave a device almost no idle time, so this sets a prompt's rate; see journal/speed-targets.md.
 constexpr int kMaxBulkDelaySteps = 2;
@@ -283,12 +284,15 @@ TimePoint RoundServer::SendDueRepliesTo(uint32_t coordinator_id) {
       send_time = time;
       break;
     }
-    const bool is_congested = transport_.GetQueuedBytes(coordinator_id) > kMaxUnsentBytes;
-    DeviceRound::Reply reply = is_congested ? DeviceRound::Reply() : entry->round.TakeReply();
+    if (transport_.GetQueuedBytes(coordinator_id) > kMaxUnsentBytes) {
+      send_time = now + kCongestionPollInterval;
+      break;
+    }
+    DeviceRound::Reply reply = entry->round.TakeReply();
     SendReply(coordinator_id, entry->round.GetRequest().round_id(), std::move(reply.payload),
               &*entry);
     link.idle_time += reply.link_time;
-    if (is_congested || entry->round.GetState() == State::kDone) entries_.erase(entry);
+    if (entry->round.GetState() == State::kDone) entries_.erase(entry);
   }
 
   if (std::ranges::none_of(entries_, [&](const Entry& entry) {

@@ -97,8 +97,7 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
     for (const RemoteBlock& remote : blocks) remote.block->RecordFailedSlots(failed_slots);
     on_failed(failed_slots);
   };
-  const ByteView input = round.input ? ByteView(*round.input) : ByteView();
-  runner.AddInput(runner.StartRound(std::move(spec)), 1, input, input);
+  runner.SubmitCacheRound(std::move(spec), std::move(round.input));
 }
 
 size_t GetFetchBlockCount(const model::KvLayout& layout) {

@@ -5,8 +5,7 @@ namespace {
 
 using EngineCongestionTest = EngineFixture;
 
-// A device with a full send queue replies as it does for a missing block.
-TEST_F(EngineCongestionTest, KnownIssueCongestedDevicesMakeTheOwnerRecomputeItsCache) {
+TEST_F(EngineCongestionTest, DevicesWithFullSendQueuesKeepTheirShares) {
   resident_block_count_ = 0;
   StartStation();
   StartJob(0, "job", MakePrompt(1, 2 * model::kBlockPositions + 1), 60);
@@ -25,7 +24,7 @@ TEST_F(EngineCongestionTest, KnownIssueCongestedDevicesMakeTheOwnerRecomputeItsC
   scheduler_.RunFor(std::chrono::milliseconds(50));
   set_queued_bytes(0);
   ExpectReferenceAnswers();
-  EXPECT_GE(SumCounter(&GeneratorCounters::recomputed_tokens), 2 * model::kBlockPositions);
+  EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
 }
 
 }  // namespace

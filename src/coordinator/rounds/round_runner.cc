@@ -81,6 +81,18 @@ uint64_t RoundRunner::StartRound(RoundSpec spec) {
   return last_round_id_;
 }
 
+void RoundRunner::SubmitCacheRound(RoundSpec spec, SharedBytes input) {
+  queued_rounds_.AddRound({std::move(spec), std::move(input)});
+  StartQueuedRounds();
+}
+
+void RoundRunner::StartQueuedRounds() {
+  while (std::optional<CacheRoundQueue::Entry> entry = queued_rounds_.TakeNextRound()) {
+    const ByteView input = entry->input ? ByteView(*entry->input) : ByteView();
+    AddInput(StartRound(std::move(entry->spec)), 1, input, input);
+  }
+}
+
 RoundAttempt RoundRunner::MakeAttempt(const std::vector<RoundGroup>& groups) {
   std::vector<coding::TileLayout> layouts(groups.size());
   std::ranges::transform(groups, layouts.begin(), &RoundGroup::layout);
@@ -152,6 +164,8 @@ void RoundRunner::CancelLane(uint32_t lane) {
   meter_.UpdateTotals();
   std::erase_if(active_rounds_,
                 [&](const auto& entry) { return entry.second->spec.request.lane() == lane; });
+  queued_rounds_.RemoveLane(lane);
+  if (!queued_rounds_.IsEmpty()) ScheduleReview();
 }
 
 uint64_t RoundRunner::GetOldestRoundAge() const {
@@ -309,6 +323,7 @@ void RoundRunner::ReviewAllRounds() {
     CoverTiles(*round);
     if (!round->IsVerifying()) EndExhaustedAttempt(round);
   }
+  StartQueuedRounds();
 }
 
 // Makes sure that every tile has been requested from enough devices that can be counted on.
@@ -449,7 +464,10 @@ void RoundRunner::HandleVerdict(const RoundPointer& round, size_t group_index,
   const bool is_accepted = std::ranges::all_of(round->groups, &RoundGroup::is_accepted);
   if (is_accepted) AcceptRound(round);
   verifier_.StartVerifications(round);
-  if (is_accepted) round->spec.on_accepted();
+  if (is_accepted) {
+    StartQueuedRounds();
+    round->spec.on_accepted();
+  }
   if (is_newly_consumed && round->spec.on_consumed) round->spec.on_consumed(group_index);
   // Freeing the replies takes as long as sending the next input, so it comes afterwards.
   TrimAcceptedRounds();

@@ -9,6 +9,7 @@
 #include "base/event_loop.h"
 #include "base/task_runner.h"
 #include "coordinator/rounds/accuser.h"
+#include "coordinator/rounds/cache_round_queue.h"
 #include "coordinator/rounds/hold_budget.h"
 #include "coordinator/rounds/round_dispatcher.h"
 #include "coordinator/rounds/round_meter.h"
@@ -44,6 +45,8 @@ class RoundRunner final : private DeviceObserver {
   // Adds the next parts of the round's input: what the devices receive, and the `values` that it
   // encodes, part after part.
   void AddInput(uint64_t round_id, uint32_t part_count, ByteView encoded_input, ByteView values);
+  // Starts a cache round with its whole `input`, which may be null, once the devices have room.
+  void SubmitCacheRound(RoundSpec spec, SharedBytes input);
   // Discards an incomplete input. Returns the id for adding it again from the start.
   uint64_t RestartInput(uint64_t round_id);
   // Ends the lane's rounds and tasks without a callback.
@@ -73,6 +76,7 @@ class RoundRunner final : private DeviceObserver {
   void OnAvailabilityChanged() override { ScheduleReview(); }
 
   RoundAttempt MakeAttempt(const std::vector<RoundGroup>& groups);
+  void StartQueuedRounds();
   void StartAttempt(const RoundPointer& round);
   bool ShouldSendInput(const Round& round) const;
   void SendInput(Round& round);
@@ -106,6 +110,7 @@ class RoundRunner final : private DeviceObserver {
   RoundTuning tuning_;
   DeviceTimings timings_;
   RoundsById active_rounds_;
+  CacheRoundQueue queued_rounds_{active_rounds_, devices_.GetCode().GetDataShardCount()};
   RoundMeter meter_{loop_, active_rounds_};
   RoundDispatcher dispatcher_;
   RoundVerifier verifier_;
