@@ -62,6 +62,8 @@ class MockRequestLog : public coordinator::RequestLog {
   MOCK_METHOD(bool, IsAssigner, (), (const, override));
   MOCK_METHOD(void, CommitUserChange, (const std::string&, coordinator::Mutation, StatusCallback),
               (override));
+  MOCK_METHOD(Status, CheckCapacity, (const Digest&, uint64_t), (const, override));
+  MOCK_METHOD(void, SetRecoveryExpected, (bool), (override));
   MOCK_METHOD(void, ReloadMirror, (), (override));
   MOCK_METHOD(void, SynchronizeMirror, (StatusCallback), (override));
   MOCK_METHOD(Status, CheckStoreAccess, (), (const, override));

@@ -11,7 +11,7 @@ namespace codedlm::api {
 namespace {
 
 // The signer has checked all of this for its own model, memory and version.
-Status CheckContinuedRequest(const coordinator::RequestSpec& spec,
+Status CheckContinuedRequest(const ApiContext& context, const coordinator::RequestSpec& spec,
                              const coordinator::ServedModel& model) {
   if (spec.prompt_model_digest != model.digest) {
     return MakeError(StatusCode::kConflict,
@@ -28,7 +28,7 @@ Status CheckContinuedRequest(const coordinator::RequestSpec& spec,
       !std::ranges::all_of(answer, is_token)) {
     return MakeError(StatusCode::kConflict, "the continuation is invalid for this station's model");
   }
-  const Status fit = model.check_memory_fit(total_count);
+  const Status fit = CheckMemoryFit(context, model, total_count);
   return fit.IsOk() ? fit : Status(StatusCode::kConflict, fit.GetMessage());
 }
 
@@ -67,7 +67,7 @@ class ContinuationRoute {
     const coordinator::SharedModel model = context_.options.models->GetCurrentModel();
     if (!model) return MakeError(StatusCode::kUnavailable, "the coordinator has no model yet");
     coordinator::RequestSpec& spec = continuation.spec;
-    CODEDLM_RETURN_IF_ERROR(CheckContinuedRequest(spec, *model));
+    CODEDLM_RETURN_IF_ERROR(CheckContinuedRequest(context_, spec, *model));
     const std::optional<size_t> offset = ReadLastEventId(call.request);
     if (!offset || (*offset > spec.parameters.max_token_count && !HasNumberedEvents(spec))) {
       return MakeError(StatusCode::kInvalidArgument,

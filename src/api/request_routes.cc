@@ -135,11 +135,12 @@ Result<ParsedRequest> ParseRequest(const RouteCall& call, request::ApiDialect di
 }
 
 // A flexible limit shrinks until the session fits the station's memory.
-Status FitToMemory(const coordinator::ServedModel& model, ParsedRequest& request) {
+Status FitToMemory(const ApiContext& context, const coordinator::ServedModel& model,
+                   ParsedRequest& request) {
   const size_t prompt_size = request.spec.prompt.size();
   uint32_t& limit = request.spec.parameters.max_token_count;
   const auto check_fit = [&](uint32_t count) {
-    return model.check_memory_fit(prompt_size + count);
+    return CheckMemoryFit(context, model, prompt_size + count);
   };
   if (request.has_flexible_limit) {
     uint32_t fitting_limit = 0;
@@ -347,7 +348,7 @@ class RequestRoutes {
   // `call` has its body only during a model change.
   void SubmitRequest(RouteCall call, BodyFormat format, const coordinator::ServedModel& model,
                      Result<ParsedRequest> parsed, const std::optional<BodyDigests>& digests) {
-    Status status = parsed.IsOk() ? FitToMemory(model, *parsed) : parsed.GetStatus();
+    Status status = parsed.IsOk() ? FitToMemory(context_, model, *parsed) : parsed.GetStatus();
     if (status.IsOk()) status = CheckNewStreamOffset(call.request, parsed->spec);
     if (!status.IsOk()) return RejectUnlessRepeated(call, digests, status);
     if (RejectRevokedKey(context_, call)) return;
@@ -442,6 +443,12 @@ Result<uint32_t> ParseUnreadDelay(const net::HttpRequest& request) {
 
 bool HasNumberedEvents(const coordinator::RequestSpec& spec) {
   return request::DecodeDialect(spec.api_options) != request::ApiDialect::kCompletions;
+}
+
+Status CheckMemoryFit(const ApiContext& context, const coordinator::ServedModel& model,
+                      uint32_t token_count) {
+  CODEDLM_RETURN_IF_ERROR(model.check_memory_fit(token_count));
+  return context.log.CheckCapacity(model.digest, token_count);
 }
 
 // Release 0.4.0 validates no answer, and would resume any stream as that of a completion.

@@ -72,6 +72,11 @@ bool HasNumberedEvents(const coordinator::RequestSpec& spec);
 // Sets the version that the other members of `spec` need.
 void SetMinClusterVersion(coordinator::RequestSpec& spec);
 
+// Returns an error if a request of `token_count` tokens, prompt and answer together, exceeds the
+// configured memory or the memory that the boards report.
+Status CheckMemoryFit(const ApiContext& context, const coordinator::ServedModel& model,
+                      uint32_t token_count);
+
 // Applies find_key_refusal, and returns whether it has answered `call` with an error.
 bool RejectRevokedKey(const ApiContext& context, const RouteCall& call);
 

@@ -1,16 +1,9 @@
 """Devices whose boards have less memory than the configuration assumes."""
 
-import pytest
-
 from api_support import make_request, post_completion
 from load_tool.processes import wait_until
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/limits-ignore-reported-memory.md",
-)
 def test_unlimited_max_tokens_shrink_to_the_memory_that_the_devices_report(launch_station):
     station = launch_station(
         *("--coordinators", "1", "--devices", "4", "-k", "2", "-f", "1"),

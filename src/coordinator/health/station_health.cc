@@ -195,7 +195,13 @@ int32_t ComputeCoordinatorMargin(const StationStatus& status) {
       std::span(status.coordinators).first(voter_count), [](const CoordinatorReport& report) {
         return report.board.disk_free_bytes.value_or(UINT64_MAX) < kFullDiskBytes;
       });
-  if (margin >= 0 || down_count == 0) return std::max(margin - full_count, 0);
+  // One in quarantine votes too, but another one must remain to answer.
+  const int32_t trusted_count =
+      std::ranges::count_if(status.coordinators, [](const CoordinatorReport& report) {
+        return !report.is_quarantined && report.state != CoordinatorState::kUnavailable;
+      });
+  if (margin >= 0 || down_count == 0)
+    return std::max(std::min(margin - full_count, trusted_count - 1), 0);
   return std::min(-1, voter_count - down_count - majority_count);
 }
 

@@ -51,6 +51,13 @@ TEST_F(StationHealthTest, VoterWithAFullDiskLeavesNoCoordinatorMargin) {
   EXPECT_EQ(GetHealth().coordinator_margin, 0);
 }
 
+TEST_F(StationHealthTest, MarginLeavesOneCoordinatorThatIsNotInQuarantine) {
+  status_.coordinators[0].is_quarantined = true;
+  EXPECT_EQ(GetHealth().coordinator_margin, 1);
+  status_.coordinators[1].is_quarantined = true;
+  EXPECT_EQ(GetHealth().coordinator_margin, 0);
+}
+
 TEST_F(StationHealthTest, MarginFollowsProbationAndALowerK) {
   SetDeviceStates(0, 1, DeviceState::kExcluded);
   SetDeviceStates(1, 1, DeviceState::kProbation);

@@ -12,12 +12,15 @@ CodeLimits FindCodeLimits(const model::ModelConfig& config, const coding::Code& 
   const uint64_t request_token_count =
       std::min<uint64_t>(configured_plan.GetMaxSessionTokenCount(), config.context_length);
   CodeLimits result{code.GetDataShardCount(), code.GetDataShardCount()};
+  result.context_length = config.context_length;
+  result.plans[code.GetDataShardCount()] = configured_plan;
   result.min_device_bytes[code.GetDataShardCount()] =
       configured_plan.shard_bytes + protocol::kDeviceOverheadBytes;
   for (uint32_t count = code.GetDataShardCount() - 1; count > 0; --count) {
     const Result<MemoryPlan> plan = MakeMemoryPlan(config, LowerCode(code, count), limits);
     if (!plan.IsOk()) break;
     result.min_data_shard_count = count;
+    result.plans[count] = *plan;
     if (result.min_lossless_count == count + 1 &&
         plan->GetMaxSessionTokenCount() >= request_token_count) {
       result.min_lossless_count = count;

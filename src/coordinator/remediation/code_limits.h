@@ -14,6 +14,8 @@ struct CodeLimits {
   uint32_t min_lossless_count = 0;
   // By k, up to the configured one: the memory that a device needs before any cache block.
   std::map<uint32_t, uint64_t> min_device_bytes;
+  std::map<uint32_t, MemoryPlan> plans;  // By k, for the configured memory.
+  uint32_t context_length = 0;
 };
 
 // `code` is the configured one, which must fit `limits`.

@@ -32,6 +32,7 @@ RemediationController::RemediationController(Options options, EventLoop& loop, R
 
 // The timers count ticks, so they stand still while this coordinator cannot observe the station.
 void RemediationController::RunTick() {
+  log_.SetRecoveryExpected(false);
   const uint32_t engine_count = options_.get_engine_data_shard_count();
   const bool is_engine_new = std::exchange(previous_engine_count_, engine_count) != engine_count;
   if (!log_.CheckStoreAccess().IsOk() || log_.GetClusterVersion() < kClusterVersion5) return;
@@ -44,6 +45,7 @@ void RemediationController::RunTick() {
     for (NodeTimers& timers : view_.devices) timers.present_time = {};
   }
   AdvanceTimers(kRemediationTickInterval, view_);
+  log_.SetRecoveryExpected(IsRecoveryExpected(view_));
   // The status may still be that of the previous engine.
   if (is_writing_ || FinishReencoding(is_engine_new ? 0 : engine_count)) return;
   if (!StartTakeover() && !StartProbation()) StartReencoding();

@@ -24,7 +24,7 @@ class RemediationControllerTest : public UpgradeFixture {
     controllers_[id] = std::make_unique<RemediationController>(
         RemediationController::Options{
             .code = *coding::Code::Create(kTestDeviceCount, 2, 1),
-            .board_failure_timeout = 10s,
+            .board_failure_timeout = board_failure_timeout_,
             .refusal_timeout = options_.refusal_timeout,
             .get_code_limits =
                 [] {
@@ -48,6 +48,20 @@ class RemediationControllerTest : public UpgradeFixture {
       std::fill_n(GetGenerator(id).status.devices.begin(), count, DeviceReport());
   }
 
+  // The first `device_count` devices load `shard_count` of their 100 shards, one per second.
+  void LoadShards(uint32_t device_count, uint32_t shard_count) {
+    for (uint32_t loaded_count = 0; loaded_count <= shard_count; ++loaded_count) {
+      for (const auto& [id, controller] : controllers_) {
+        GeneratorStatus& status = GetGenerator(id).status;
+        status.shard_count = 100;
+        status.devices.assign(kTestDeviceCount, {.state = DeviceState::kRebuilding});
+        for (uint32_t slot = 0; slot < device_count; ++slot)
+          status.devices[slot].loaded_shard_count = loaded_count;
+      }
+      RunFor(1);
+    }
+  }
+
   Status Commit(Mutation mutation) {
     return AwaitResult<Status>(
         [&](auto on_done) { GetLog(0).CommitCommand({"test"}, mutation, on_done); });
@@ -55,6 +69,7 @@ class RemediationControllerTest : public UpgradeFixture {
 
   MaintenanceRecord GetRecord() { return *GetLog(0).GetMaintenanceRecord(); }
 
+  Duration board_failure_timeout_ = 10s;
   uint32_t engine_count_ = 2;
   std::map<uint32_t, std::unique_ptr<RemediationController>> controllers_;
 };
@@ -74,6 +89,43 @@ TEST_F(RemediationControllerTest, RequestWaitsForAReencodingBeyondTheRefusalTime
   SetPauseReason("");
   ExpectFullAnswer(stream, spec);
   EXPECT_TRUE(RunUntil([&] { return !GetRecord().is_reencoding; }));
+}
+
+// The timeouts have the ratio of their defaults.
+TEST_F(RemediationControllerTest, RequestWaitsForAReencodingThatStartsAfterTheRefusalTimeout) {
+  board_failure_timeout_ = 100s;
+  StartControllers();
+  const RequestSpec spec = MakeSpec(100);
+  const Stream& stream = OpenStream(0, SubmitRequest(0, spec));
+  KillDevices(2);
+  SetPauseReason("too few devices");
+  RunFor(105);
+  ASSERT_TRUE(GetRecord().is_reencoding);
+  engine_count_ = 1;
+  SetPauseReason("");
+  ExpectFullAnswer(stream, spec);
+}
+
+TEST_F(RemediationControllerTest, RequestWaitsWhileAQuorumOfDevicesLoadsItsShards) {
+  StartControllers();
+  const RequestSpec spec = MakeSpec(100);
+  const Stream& stream = OpenStream(0, SubmitRequest(0, spec));
+  SetPauseReason("0 of 4 devices are ready");
+  LoadShards(3, 100);
+  SetPauseReason("");
+  ExpectFullAnswer(stream, spec);
+}
+
+TEST_F(RemediationControllerTest, RequestIsRefusedIfTooFewDevicesLoadShardsOrTheLoadingStops) {
+  StartControllers();
+  SetPauseReason("0 of 4 devices are ready");
+  const Stream& first_stream = OpenStream(0, SubmitRequest(0, MakeSpec(100)));
+  LoadShards(2, 22);
+  EXPECT_EQ(first_stream.outcome, RequestState::kRefused);
+  const Stream& second_stream = OpenStream(0, SubmitRequest(0, MakeSpec(100)));
+  LoadShards(4, 5);
+  RunFor(42);
+  EXPECT_EQ(second_stream.outcome, RequestState::kRefused);
 }
 
 TEST_F(RemediationControllerTest, CoordinatorInQuarantineDoesNotEndAReencoding) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/control/state/cache_capacity.h"
+
 namespace codedlm::coordinator {
 namespace {
 
@@ -9,6 +11,9 @@ namespace {
 constexpr Duration kReconnectionTime = std::chrono::seconds(3);
 // A higher k only gains capacity, so it waits for this many failure timeouts.
 constexpr int kReturnTimeoutFactor = 6;
+// Requests wait for a remedy that is due within this many refusal timeouts. That is the ratio of
+// the two default timeouts, and an operator who sets a shorter refusal timeout gets early refusals.
+constexpr int kRemedyWaitFactor = 5;
 
 bool IsConvicted(const SlotRecord& record) { return record.is_excluded || record.is_on_probation; }
 
@@ -67,6 +72,35 @@ std::optional<int32_t> ComputeShortfall(const RemediationView& view, const Devic
   return shortfall;
 }
 
+// A device that misreports its memory removes only itself.
+bool HoldsShards(const CodeLimits& limits, const NodeTimers& timers, uint32_t count) {
+  const auto min_bytes = limits.min_device_bytes.find(count);
+  return min_bytes == limits.min_device_bytes.end() || timers.memory_bytes > min_bytes->second;
+}
+
+// Whether the longest request is shorter at `count` than at the configured k, for the configured
+// memory or for that of the devices whose timers satisfy `is_counted`.
+template <typename Predicate>
+bool ShortensRequests(const RemediationView& view, Predicate is_counted, uint32_t count) {
+  const CodeLimits& limits = view.limits;
+  if (count < limits.min_lossless_count) return true;
+  if (!limits.plans.contains(count)) return false;
+  std::vector<DeviceReport> devices;
+  for (uint32_t slot = 0; slot < view.devices.size(); ++slot) {
+    if (!is_counted(view.devices[slot])) continue;
+    devices.push_back({.state = view.status.devices[slot].state,
+                       .board = {.memory_bytes = view.devices[slot].memory_bytes}});
+  }
+  const uint32_t configured_count = view.code.GetDataShardCount();
+  const auto get_max_token_count = [&](uint32_t data_shard_count) {
+    const CacheCapacity capacity =
+        FitCapacityToDevices(GetCacheCapacity(limits.plans.at(data_shard_count)), devices,
+                             (view.code.GetDeviceCount() - configured_count) / 2);
+    return std::min(capacity.max_request_token_count, limits.context_length);
+  };
+  return get_max_token_count(count) < get_max_token_count(configured_count);
+}
+
 // Returns the largest k with the least shortfall, or 0 if none has a quorum. Only a quorum, and no
 // margin, is worth a shorter request limit. The other arguments are those of CountDevices.
 template <typename Predicate>
@@ -76,14 +110,11 @@ uint32_t FindBestCount(const RemediationView& view, Predicate is_counted, Durati
   int32_t best_shortfall = INT32_MAX;
   for (uint32_t count = view.code.GetDataShardCount(); count >= limits.min_data_shard_count;
        --count) {
-    if (best_count > 0 && count < limits.min_lossless_count) break;
-    // A device that misreports its memory removes only itself.
-    const uint64_t min_bytes =
-        limits.min_device_bytes.contains(count) ? limits.min_device_bytes.at(count) : 0;
+    if (best_count > 0 && ShortensRequests(view, is_counted, count)) break;
     const DeviceSupplies supplies = CountDevices(
         view,
         [&](const NodeTimers& timers) {
-          return is_counted(timers) && timers.memory_bytes > min_bytes;
+          return is_counted(timers) && HoldsShards(limits, timers, count);
         },
         grace_time);
     const int32_t shortfall =
@@ -112,6 +143,41 @@ void AdvanceNodeTimers(Duration elapsed, uint32_t generation, bool is_present, N
   timers.present_time = is_present ? timers.present_time + elapsed : Duration();
 }
 
+// Must precede AdvanceNodeTimers, which records the slot's generation.
+void AdvanceShardTimers(Duration elapsed, uint32_t slot, RemediationView& view) {
+  const DeviceReport& report = view.status.devices[slot];
+  NodeTimers& timers = view.devices[slot];
+  if (timers.generation != view.status.slots[slot].generation) {
+    timers.memory_bytes = UINT64_MAX;
+    timers.undersized_time = {};
+  }
+  // Otherwise a device could switch the station between two codes at any rate.
+  const uint64_t memory_bytes = report.board.memory_bytes.value_or(timers.memory_bytes);
+  if (std::exchange(timers.memory_bytes, memory_bytes) != memory_bytes) timers.present_time = {};
+  timers.undersized_time = HoldsShards(view.limits, timers, view.GetDataShardCount())
+                               ? Duration()
+                               : timers.undersized_time + elapsed;
+  const bool has_loaded_shard =
+      std::exchange(timers.loaded_shard_count, report.loaded_shard_count) <
+      report.loaded_shard_count;
+  timers.loading_time =
+      has_loaded_shard ? view.refusal_timeout : std::max(timers.loading_time - elapsed, Duration());
+}
+
+bool IsPresent(const NodeTimers& timers) { return timers.absent_time == Duration(); }
+
+// Whether the present devices lack a quorum only for those that keep loading further shards.
+bool IsQuorumLoading(const RemediationView& view) {
+  const auto has_quorum = [&](bool counts_loading_devices) {
+    const DeviceSupplies supplies = CountDevices(view, [&](const NodeTimers& timers) {
+      return IsPresent(timers) && (timers.loaded_shard_count >= view.status.shard_count ||
+                                   (counts_loading_devices && timers.loading_time > Duration()));
+    });
+    return std::cmp_greater_equal(supplies.GetMaxCount(), view.GetDataShardCount());
+  };
+  return !has_quorum(false) && has_quorum(true);
+}
+
 }  // namespace
 
 void AdvanceTimers(Duration elapsed, RemediationView& view) {
@@ -138,8 +204,8 @@ void AdvanceTimers(Duration elapsed, RemediationView& view) {
     const bool is_present = IsConvicted(record) ? report.round_trip.has_value()
                                                 : report.state != DeviceState::kUnavailable;
     is_outage_ending |= is_outage && is_present && timers.absent_time >= GetTakeoverTimeout(view);
+    AdvanceShardTimers(elapsed, slot, view);
     AdvanceNodeTimers(elapsed, record.generation, is_present, timers);
-    timers.memory_bytes = report.board.memory_bytes.value_or(timers.memory_bytes);
     timers.convicted_time = IsConvicted(record) ? timers.convicted_time + elapsed : Duration();
   }
   // Devices do not all start at once when their power or their switch returns.
@@ -162,7 +228,8 @@ std::vector<NodeKey> ListFailedNodes(const RemediationView& view) {
     if (report.state == DeviceState::kExcluded) {
       if (view.status.slots[slot].is_excluded || has_failed(view.devices[slot]))
         excluded_nodes.push_back({false, slot});
-    } else if (has_failed(view.devices[slot]) && !report.round_trip) {
+    } else if ((has_failed(view.devices[slot]) && !report.round_trip) ||
+               view.devices[slot].undersized_time >= GetTakeoverTimeout(view)) {
       nodes.push_back({false, slot});
     }
   }
@@ -225,6 +292,27 @@ uint32_t ChooseDataShardCount(const RemediationView& view) {
 bool IsQuorumLost(const RemediationView& view) {
   return std::cmp_less(CountPresentDevices(view, view.refusal_timeout).GetMaxCount(),
                        view.GetDataShardCount());
+}
+
+bool IsRecoveryExpected(const RemediationView& view) {
+  if (view.limits.min_data_shard_count == 0 || view.status.shard_count == 0) return false;
+  const int32_t max_count = CountDevices(view, IsPresent).GetMaxCount();
+  if (std::cmp_greater_equal(max_count, view.GetDataShardCount())) return IsQuorumLoading(view);
+
+  const Duration wait_time = kRemedyWaitFactor * view.refusal_timeout;
+  const Duration min_absent_time = std::max(view.board_failure_timeout - wait_time, Duration());
+  const uint32_t next_count = FindBestCount(
+      view, [&](const NodeTimers& timers) { return timers.absent_time <= min_absent_time; },
+      min_absent_time);
+  if (next_count > 0 && std::cmp_less_equal(next_count, max_count)) return true;
+
+  // A spare that has not taken over at its time may never do so.
+  const int64_t takeover_count = std::ranges::count_if(view.devices, [&](const NodeTimers& timers) {
+    const Duration remaining_time = GetTakeoverTimeout(view) - timers.absent_time;
+    return !IsPresent(timers) && remaining_time > Duration() && remaining_time <= wait_time;
+  });
+  const int64_t spare_count = std::min<int64_t>(takeover_count, std::ssize(view.status.spares));
+  return spare_count > 0 && max_count + spare_count >= view.limits.min_data_shard_count;
 }
 
 }  // namespace codedlm::coordinator

@@ -21,6 +21,9 @@ struct NodeTimers {
   Duration present_time{};
   Duration convicted_time{};           // Excluded, or on probation.
   uint64_t memory_bytes = UINT64_MAX;  // As a device has last reported it.
+  Duration undersized_time{};          // With too little memory for its shards of the present k.
+  uint32_t loaded_shard_count = 0;
+  Duration loading_time{};  // For which it still counts as loading, unless it loads another shard.
 };
 
 struct RemediationView {
@@ -48,5 +51,8 @@ std::optional<uint32_t> ChooseProbationSlot(const RemediationView& view);
 uint32_t ChooseDataShardCount(const RemediationView& view);
 // Whether the devices for a quorum of the present k have been absent for the refusal timeout.
 bool IsQuorumLost(const RemediationView& view);
+// Whether the devices lack a quorum, and will get one without the return of any board: by loading
+// their shards, or through a spare or a re-encoding that is due within five refusal timeouts.
+bool IsRecoveryExpected(const RemediationView& view);
 
 }  // namespace codedlm::coordinator

@@ -176,7 +176,7 @@ TEST_F(RemediationPlannerTest, SpareReplacesACoordinatorThatStaysWithoutItsStore
 }
 
 // Eight devices are a quorum at k = 6, so the lower k only gains a margin.
-TEST_F(RemediationPlannerTest, KnownIssueMarginOnSmallerBoardsShortensTheLongestRequest) {
+TEST_F(RemediationPlannerTest, MarginOnSmallerBoardsDoesNotShortenTheLongestRequest) {
   const model::ModelConfig config = *model::GetPresetConfig("13b");
   view_.limits = FindCodeLimits(config, view_.code, kBoardLimits);
   const uint64_t device_bytes = view_.limits.min_device_bytes.at(4) + 50'000'000;
@@ -185,15 +185,55 @@ TEST_F(RemediationPlannerTest, KnownIssueMarginOnSmallerBoardsShortensTheLongest
   const uint32_t count = Observe(10min);
   const CodeLimits actual_limits =
       FindCodeLimits(config, view_.code, {3, kBoardLimits.coordinator_bytes, device_bytes});
-  EXPECT_LT(count, actual_limits.min_lossless_count);
+  EXPECT_EQ(count, 5);
+  EXPECT_EQ(count, actual_limits.min_lossless_count);
+  SetStates(3, 5, DeviceState::kUnavailable);
+  EXPECT_EQ(Observe(10min), 4) << "only this k has a quorum";
 }
 
-TEST_F(RemediationPlannerTest, KnownIssueRefusalsStartBeforeTheReencodingThatRestoresTheQuorum) {
+TEST_F(RemediationPlannerTest, DeviceThatChangesItsReportedMemoryRaisesKOnlyAfterAnHour) {
+  view_.limits.min_device_bytes = {{6, 2000}, {5, 3000}};
+  SetStates(0, 1, DeviceState::kUnavailable);
+  Observe(10min);
+  for (uint32_t index = 0; index < 21; ++index) {
+    view_.status.devices[10].board.memory_bytes = index % 2 == 0 ? 1 : 4000;
+    Observe(1min);
+  }
+  EXPECT_EQ(GetChanges().size(), 1);
+}
+
+TEST_F(RemediationPlannerTest, SpareReplacesADeviceThatIsTooSmallForItsShards) {
+  view_.limits.min_device_bytes = {{6, 2000}};
+  SetStates(7, 8, DeviceState::kRebuilding);
+  view_.status.devices[7].board.memory_bytes = 1000;
+  Observe(5min - 1s);
+  EXPECT_THAT(ListFailedNodes(view_), IsEmpty());
+  Observe(1s);
+  EXPECT_THAT(ListFailedNodes(view_), ElementsAre(NodeKey{false, 7}));
+  // The spare has not reported its memory yet.
+  view_.status.slots[7].generation = 1;
+  SetStates(7, 8, DeviceState::kRebuilding);
+  Observe(1h);
+  EXPECT_THAT(ListFailedNodes(view_), IsEmpty());
+}
+
+TEST_F(RemediationPlannerTest, ExpectsARecoveryOnlyIfARemedyRestoresTheQuorumSoon) {
+  SetStates(0, 3, DeviceState::kUnavailable);
+  Observe(1s);
+  EXPECT_FALSE(IsRecoveryExpected(view_)) << "8 devices are a quorum";
   SetStates(0, 4, DeviceState::kUnavailable);
-  EXPECT_EQ(Observe(view_.refusal_timeout), 6);
-  EXPECT_TRUE(IsQuorumLost(view_));
-  EXPECT_EQ(Observe(view_.board_failure_timeout - view_.refusal_timeout), 4);
-  EXPECT_FALSE(IsQuorumLost(view_));
+  Observe(1s);
+  EXPECT_TRUE(IsRecoveryExpected(view_)) << "a re-encoding is due in 10 minutes";
+  view_.refusal_timeout = 1min;
+  EXPECT_FALSE(IsRecoveryExpected(view_));
+  SetStates(0, 7, DeviceState::kUnavailable);
+  Observe(1s);
+  view_.refusal_timeout = 2min;
+  EXPECT_FALSE(IsRecoveryExpected(view_)) << "no code fits 4 devices";
+  view_.status.spares = {std::make_shared<SpareRecord>()};
+  EXPECT_TRUE(IsRecoveryExpected(view_));
+  Observe(5min);
+  EXPECT_FALSE(IsRecoveryExpected(view_)) << "the spare has not taken over";
 }
 
 TEST_F(RemediationPlannerTest, CountsNoTimeWhileDrainedOrWithoutAModel) {

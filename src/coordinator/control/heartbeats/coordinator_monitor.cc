@@ -132,6 +132,13 @@ CoordinatorMonitor::CoordinatorMonitor(const RequestLogOptions& options, EventLo
 
 void CoordinatorMonitor::SetGeneratorStatus(GeneratorStatus status) {
   lag_meter_.RecordRoundTotals(status.round_totals);
+  last_device_budgets_.resize(status.devices.size());
+  for (size_t slot = 0; slot < status.devices.size(); ++slot) {
+    const DeviceReport& report = status.devices[slot];
+    DeviceReport& budget = last_device_budgets_[slot];
+    budget.state = report.state;
+    if (report.board.memory_bytes) budget.board.memory_bytes = report.board.memory_bytes;
+  }
   generator_status_ = std::move(status);
   generator_status_time_ = loop_.GetTime();
 }
@@ -271,7 +278,7 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
   heartbeat.set_supports_idempotency_index(true);
   heartbeat.set_max_cluster_version(kMaxClusterVersion);
   heartbeat.set_differing_mask(differing_mask_);
-  *heartbeat.mutable_capacity() = EncodeCapacity(options_, generator_status_.devices);
+  *heartbeat.mutable_capacity() = EncodeCapacity(options_, last_device_budgets_);
   heartbeat.mutable_readers()->mutable_request_hashes()->Add(read_request_hashes_.begin(),
                                                              read_request_hashes_.end());
   return heartbeat;

@@ -94,6 +94,9 @@ class CoordinatorMonitor final : public TransportHandler {
   std::vector<CoordinatorView> views_;
   GeneratorStatus generator_status_{.pause_reason = "the coordinator is starting"};
   TimePoint generator_status_time_;
+  // By slot: the state, and the memory last reported to this engine. Otherwise the capacity would
+  // rise while a small board reboots, and its return would refuse the requests of that time.
+  std::vector<DeviceReport> last_device_budgets_;
   std::vector<uint32_t> read_request_hashes_;
   LagMeter lag_meter_;
   LagSample reported_lag_;

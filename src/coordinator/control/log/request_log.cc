@@ -14,6 +14,7 @@
 #include "coordinator/control/log/station_status.h"
 #include "coordinator/control/log/subscription_set.h"
 #include "coordinator/control/scheduling/assigner.h"
+#include "coordinator/control/scheduling/pause_reasons.h"
 #include "coordinator/control/state/migrations.h"
 #include "coordinator/control/state/mirror.h"
 #include "coordinator/control/state/mutations.h"
@@ -119,6 +120,14 @@ class ReplicatedRequestLog final : public RequestLog {
       ++counters_.rejected_requests;
       on_done(admission);
     });
+  }
+
+  Status CheckCapacity(const Digest& model_digest, uint64_t token_count) const override {
+    return CheckReportedCapacity(model_digest, token_count, peers_.GetViews());
+  }
+
+  void SetRecoveryExpected(bool is_expected) override {
+    assigner_.SetRecoveryExpected(is_expected);
   }
 
   void GetRequest(std::string id, RequestCallback on_done) override {

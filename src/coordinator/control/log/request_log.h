@@ -72,6 +72,11 @@ class RequestLog : public GeneratorListener, public MaintenanceControl {
   // `check_key` applies as in RequireValidKey.
   virtual void SubmitRequest(RequestSpec spec, std::string idempotency_key, KeyCheck check_key,
                              RequestCallback on_done) = 0;
+  // Returns kResourceExhausted if a request of `token_count` tokens, prompt and answer together,
+  // would be refused for the memory that the boards report.
+  virtual Status CheckCapacity(const Digest& model_digest, uint64_t token_count) const = 0;
+  // While `is_expected`, the progress clocks of paused requests stand still.
+  virtual void SetRecoveryExpected(bool is_expected) = 0;
   // Returns a state at least as recent as any that a replica exposed before the call, or kNotFound.
   // Counts as a read of the request, as a subscription does for as long as it lasts.
   virtual void GetRequest(std::string id, RequestCallback on_done) = 0;

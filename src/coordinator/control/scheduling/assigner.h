@@ -21,6 +21,7 @@ class Assigner {
   void RunTick();
   // Call when an owner may be needed or free.
   void CommitDecisions() { CommitDecisions(/*may_balance=*/false); }
+  void SetRecoveryExpected(bool is_expected) { clock_.SetRecoveryExpected(is_expected); }
   std::string DescribeStall() const { return clock_.DescribeStall(); }
 
  private:

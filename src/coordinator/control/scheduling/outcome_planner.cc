@@ -58,7 +58,7 @@ std::optional<std::string> FindRefusalReason(const PlanningInput& input, const P
                        DescribeStall(request, input.views));
   }
   if (clock.GetMaintenanceTime(request.id) >= options.max_maintenance_wait) {
-    return fmt::format("it has waited {:g} s for a model change, a drain or an upgrade to end",
+    return fmt::format("it has waited {:g} s for a model change, a drain or a recovery to end",
                        ConvertToSeconds(options.max_maintenance_wait));
   }
   if (!request.owner_id && input.readers.GetUnreadTime(request.id) >= options.max_unread_time) {

@@ -29,17 +29,23 @@ std::string FindAuditMaintenanceReason(const RequestRecord& request,
 
 }  // namespace
 
-std::string FindMemoryError(const RequestRecord& request, std::span<const CoordinatorView> views) {
+Status CheckReportedCapacity(const Digest& model_digest, uint64_t token_count,
+                             std::span<const CoordinatorView> views) {
   std::optional<uint32_t> max_token_count;
   for (const CoordinatorView& view : views) {
-    if (!view.HasModel(request.model_digest)) continue;
+    if (!view.HasModel(model_digest)) continue;
     max_token_count = std::max(max_token_count.value_or(0), view.capacity.max_request_token_count);
   }
-  if (!max_token_count || request.GetMaxTotalTokenCount() <= *max_token_count) return {};
-  return fmt::format(
-      "the prompt and max_tokens total {} tokens, but the station's memory now allows one request "
-      "{} tokens",
-      request.GetMaxTotalTokenCount(), *max_token_count);
+  if (!max_token_count || token_count <= *max_token_count) return {};
+  return MakeError(StatusCode::kResourceExhausted,
+                   "the prompt and max_tokens total {} tokens, but the station's memory now allows "
+                   "one request {} tokens",
+                   token_count, *max_token_count);
+}
+
+std::string FindMemoryError(const RequestRecord& request, std::span<const CoordinatorView> views) {
+  return CheckReportedCapacity(request.model_digest, request.GetMaxTotalTokenCount(), views)
+      .GetMessage();
 }
 
 const GeneratorStatus* FindOwnerStatus(const RequestRecord& request,

@@ -7,8 +7,12 @@
 
 namespace codedlm::coordinator {
 
-// Returns an error text if the request exceeds the memory plan of every live coordinator that has
-// its model; empty otherwise.
+// Returns kResourceExhausted if a request of `token_count` tokens, prompt and answer together,
+// exceeds the capacity of every live coordinator that has the model.
+Status CheckReportedCapacity(const Digest& model_digest, uint64_t token_count,
+                             std::span<const CoordinatorView> views);
+
+// Returns the message of CheckReportedCapacity for `request`; empty if it fits.
 std::string FindMemoryError(const RequestRecord& request, std::span<const CoordinatorView> views);
 
 // Returns null unless the request has an owner that is alive and can run it.

@@ -50,6 +50,12 @@ void ProgressClock::Clock::ApplyCheckpoint(const ProgressCheckpoint& stored) {
   recomputed_row_count = std::max(recomputed_row_count, stored.recomputed_row_count);
 }
 
+bool ProgressClock::IsHeld(const RequestRecord& request, const StationState& state,
+                           std::span<const CoordinatorView> views) const {
+  return !FindMaintenanceReason(request, state.GetMaintenance(), views).empty() ||
+         (is_recovery_expected_ && !FindPauseReason(request, views).empty());
+}
+
 void ProgressClock::AdvanceTime(const StationState& state, std::span<const CoordinatorView> views,
                                 Duration elapsed) {
   const bool has_other_request_advanced = std::exchange(has_any_request_advanced_, false);
@@ -62,7 +68,7 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
     const ProgressCheckpoint& stored = entry->run_record.progress;
     if (clock.checkpoint != stored) clock.ApplyCheckpoint(stored);
 
-    const bool is_held = !FindMaintenanceReason(request, state.GetMaintenance(), views).empty();
+    const bool is_held = IsHeld(request, state, views);
     clock.maintenance_time = is_held ? clock.maintenance_time + elapsed : Duration();
     if (is_held || request.IsFinished() || IsDelegated(request, FindOwnerStatus(request, views)))
       clock.turn_time = {};

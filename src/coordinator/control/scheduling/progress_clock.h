@@ -12,8 +12,9 @@ namespace codedlm::coordinator {
 
 // Measures each request's *stalled time*: the time since its furthest position advanced, while it
 // had its turn. A request has its turn unless it waits behind other requests of a working station,
-// runs at a peer station, or is held for maintenance. Once a withheld request has its last token,
-// its stalled time is the time since one of its auditors advanced any required audit.
+// runs at a peer station, or is held for maintenance or for an expected recovery. Once a withheld
+// request has its last token, its stalled time is the time since one of its auditors advanced any
+// required audit.
 //
 // Every replica runs one, and the assigner stores its checkpoints, so that the measurement survives
 // any change of owner and any restart.
@@ -23,13 +24,15 @@ class ProgressClock {
 
   void AdvanceTime(const StationState& state, std::span<const CoordinatorView> views,
                    Duration elapsed);
+  // While `is_expected`, a paused request is held as for maintenance.
+  void SetRecoveryExpected(bool is_expected) { is_recovery_expected_ = is_expected; }
 
   // Whether the stalled time requires the request's refusal.
   bool HasTimedOut(const std::string& id) const;
   // Returns a pause reason if no request has advanced for 10 s, although one has had its turn for
   // 3 s; empty otherwise. Recomputed rows count as an advance until some are lost again.
   std::string DescribeStall() const;
-  // The time for which FindMaintenanceReason has applied.
+  // The time for which the request has been held without an interruption.
   Duration GetMaintenanceTime(const std::string& id) const;
   // Returns what the store should have. It changes after each quarter of the refusal timeout that
   // the request stalls or prefills, so a request that decodes causes no write.
@@ -63,6 +66,8 @@ class ProgressClock {
   };
 
   Duration GetCheckpointInterval() const { return options_.refusal_timeout / 4; }
+  bool IsHeld(const RequestRecord& request, const StationState& state,
+              std::span<const CoordinatorView> views) const;
   // Returns whether `request` has a new furthest position.
   bool RecordComputation(const RequestRecord& request, std::span<const CoordinatorView> views,
                          Duration elapsed, Clock& clock);
@@ -72,7 +77,8 @@ class ProgressClock {
                         const AuditActivity& activity, Duration elapsed, Clock& clock) const;
 
   const RequestLogOptions& options_;
-  std::map<std::string, Clock> clocks_;    // By request id.
+  std::map<std::string, Clock> clocks_;  // By request id.
+  bool is_recovery_expected_ = false;
   bool has_any_request_advanced_ = false;  // In the last call of AdvanceTime.
   Duration time_since_advance_{};          // Of any request; see DescribeStall.
   bool has_lost_recomputation_ = false;    // Since any request had a new furthest position.

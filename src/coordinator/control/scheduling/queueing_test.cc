@@ -6,6 +6,7 @@
 
 #include "coordinator/control/log/log_fixture.h"
 #include "coordinator/control/state/store_schema.h"
+#include "protocol/device_memory.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -278,6 +279,24 @@ TEST_F(QueueingTest, RequestThatNoLongerFitsIsRefusedAndBlocksNoOther) {
   EXPECT_THAT(FindListedRequest(large_id).request->outcome_reason,
               HasSubstr("5003 tokens, but the station's memory now allows one request 703"));
   ExpectFullAnswer(OpenStream(1, id), spec);
+}
+
+TEST_F(QueueingTest, CapacityStaysLowWhileSmallBoardsReboot) {
+  MemoryPlan plan{.coordinator_count = 3, .block_capacity = 3000, .session_capacity = 30};
+  plan.first_block.share_bytes = plan.block.share_bytes = 10;
+  options_.capacity = GetCacheCapacity(plan);
+  StartStation();
+  const auto report_devices = [&](const DeviceReport& report) {
+    for (uint32_t id = 0; id < 3; ++id)
+      GetGenerator(id).status.devices.assign(kTestDeviceCount, report);
+    RunFor(1);
+  };
+  EXPECT_TRUE(GetLog(0).CheckCapacity(options_.model_digest, 704).IsOk());
+  report_devices({.state = DeviceState::kReady,
+                  .board = {.memory_bytes = protocol::kDeviceOverheadBytes + 300}});
+  report_devices({.state = DeviceState::kUnavailable});
+  EXPECT_TRUE(GetLog(0).CheckCapacity(options_.model_digest, 703).IsOk());
+  EXPECT_FALSE(GetLog(0).CheckCapacity(options_.model_digest, 704).IsOk());
 }
 
 TEST_F(QueueingTest, RequestWaitsForTheOnlyCoordinatorThatItFitsUntilTheTimeout) {
