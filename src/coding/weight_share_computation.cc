@@ -31,6 +31,16 @@ uint32_t WeightShareComputation::CountMultipliedBlocks() const {
   return count;
 }
 
+uint64_t WeightShareComputation::CountRemainingProducts() const {
+  uint64_t count = 0;
+  ForEachSlot(tiles_.shares & ~computed_tiles_, [&](uint32_t tile) {
+    const auto [block_count, row_count] = progress_[tile];
+    count += (layout_.GetRange(tile).row_count - row_count) *
+             input_layout_.GetColumns(block_count, input_layout_.block_count).column_count;
+  });
+  return count * input_layout_.row_count;
+}
+
 void WeightShareComputation::AppendPiece(const TileLayout& layout, uint32_t group,
                                          uint32_t first_row, TileSelection tiles,
                                          Bytes& payload) const {

@@ -25,6 +25,8 @@ class WeightShareComputation {
   uint32_t CountInputBlocks() const { return part_count_ / input_layout_.row_count; }
   // Returns how many blocks every requested tile has been multiplied by.
   uint32_t CountMultipliedBlocks() const;
+  // Returns the multiplications that the share tiles still need.
+  uint64_t CountRemainingProducts() const;
   TileMask GetComputedTiles() const { return computed_tiles_; }
 
   // Appends the computed `tiles` of the group that has `layout` and starts at input `first_row`.

@@ -73,6 +73,10 @@ bool DeviceRound::IsParityRound(uint32_t slot) const {
   return code.IsParityRole(code.GetRole(slot, groups_[0].layout.shape.rotation));
 }
 
+double DeviceRound::GetRoleCost(uint32_t slot) const {
+  return IsParityRound(slot) && request_.parity_cost() > 1 ? request_.parity_cost() : 1;
+}
+
 bool DeviceRound::AddInput(const proto::RoundRequest& frame, const SharedBytes& payload) {
   if (weights_)
     return weights_->AddInput(*payload, frame.first_input_part(), frame.input_part_count());

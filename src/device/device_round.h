@@ -27,6 +27,8 @@ class DeviceRound {
   // Returns the weights that the lane's next round will probably read first.
   ByteView PredictNextWeights() const;
   bool IsParityRound(uint32_t slot) const;
+  // Returns how many times longer the owner expects this round to take than with a plain shard.
+  double GetRoleCost(uint32_t slot) const;
   size_t GetMemoryBytes() const { return memory_bytes_; }
 
   // State kReceivingInput. Returns false unless `frame` has the next parts.

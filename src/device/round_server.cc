@@ -154,11 +154,26 @@ RoundServer::EntryIterator RoundServer::FindOrAddRound(uint32_t coordinator_id,
   }
   std::optional<DeviceRound> round = DeviceRound::Create(*service, request, slot_);
   if (!round) return entries_.end();
+  const uint32_t merged_lane = IsMerged(request) ? request.merged_lane() : 0;
+  const LoadReporter::Report report =
+      load_.SampleReport(merged_lane, request.weights().matrix_index(), CountBacklog(merged_lane));
   return entries_.insert(entries_.end(),
                          {.coordinator_id = coordinator_id,
                           .round = std::move(*round),
                           .wavefront_time = wavefront_time,
-                          .matrix_count = service->GetSpec().config.GetMatrixCount()});
+                          .matrix_count = service->GetSpec().config.GetMatrixCount(),
+                          .load_report = report});
+}
+
+double RoundServer::CountBacklog(uint32_t merged_lane) const {
+  double count = 0;
+  for (const Entry& entry : entries_) {
+    const proto::RoundRequest& request = entry.round.GetRequest();
+    if (!IsMerged(request) || request.merged_lane() == merged_lane) continue;
+    count += static_cast<double>(entry.round.GetWeights()->CountRemainingProducts()) *
+             entry.round.GetRoleCost(slot_);
+  }
+  return count;
 }
 
 // The zero delay delivers all input that has arrived, so superseded rounds are never computed.
@@ -246,8 +261,8 @@ void RoundServer::MultiplyWeights(Entry& entry, uint32_t end_block) {
   }
   const TimePoint start_time = loop_.GetTime();
   const auto step = multiplier_.RunStep(*entry.round.GetWeights(), end_block, other_computations_);
-  (entry.round.IsParityRound(slot_) ? parity_speed_ : plain_speed_)
-      .RecordStep(step, loop_.GetTime() - start_time);
+  load_.RecordStep(step, loop_.GetTime() - start_time, entry.round.IsParityRound(slot_),
+                   entry.round.GetRoleCost(slot_));
 }
 
 void RoundServer::PrefetchWeights() {
@@ -328,11 +343,14 @@ void RoundServer::SendReply(uint32_t coordinator_id, uint64_t round_id, Bytes pa
   proto::DeviceMessage message;
   proto::RoundReply& reply = *message.mutable_reply();
   reply.set_round_id(round_id);
-  if (entry != nullptr)
+  if (entry != nullptr) {
     reply.set_held_microseconds(entry->held_time / std::chrono::microseconds(1));
+    reply.set_recent_cost(entry->load_report.recent_cost);
+    reply.set_backlog(entry->load_report.backlog);
+  }
   if (entry != nullptr && entry->round.GetState() == State::kDone) {
-    reply.set_plain_cost(static_cast<float>(plain_speed_.GetCost()));
-    reply.set_parity_cost(static_cast<float>(parity_speed_.GetCost()));
+    reply.set_plain_cost(static_cast<float>(load_.GetPlainCost()));
+    reply.set_parity_cost(static_cast<float>(load_.GetParityCost()));
   }
   transport_.SendFrame(coordinator_id,
                        protocol::MakeFrame(message, MakeSharedBytes(std::move(payload))));

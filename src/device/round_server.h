@@ -9,7 +9,7 @@
 #include "coding/share_multiplier.h"
 #include "device/device_round.h"
 #include "device/lane_positions.h"
-#include "device/speed_meter.h"
+#include "device/load_reporter.h"
 
 namespace codedlm::device {
 
@@ -47,6 +47,7 @@ class RoundServer {
     uint32_t matrix_count = 0;
     std::optional<TimePoint> hold_end_time;  // Set while it is held.
     Duration held_time{};
+    LoadReporter::Report load_report;
   };
   using EntryIterator = std::list<Entry>::iterator;
 
@@ -65,6 +66,8 @@ class RoundServer {
                                ShareService* service);
   void RecordPosition(uint32_t coordinator_id, const proto::RoundRequest& request,
                       const ServiceSpec& spec);
+  // Returns the multiplications that the merged lanes other than `merged_lane` still need.
+  double CountBacklog(uint32_t merged_lane) const;
   void StartRound(Entry& entry, const proto::RoundRequest& last_frame);
   uint32_t CountCommonBlocks(const Entry& entry, TimePoint now) const;
   // Returns when the next hold ends.
@@ -91,8 +94,7 @@ class RoundServer {
   uint32_t slot_;
   coding::ShareMultiplier multiplier_;
   LanePositions positions_;
-  SpeedMeter plain_speed_;
-  SpeedMeter parity_speed_;
+  LoadReporter load_;
   std::vector<coding::WeightShareComputation*> other_computations_;  // Of the current step.
   std::list<Entry> entries_;                                         // In order of arrival.
   std::vector<Link> links_;                                          // By coordinator id.

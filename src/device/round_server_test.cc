@@ -269,6 +269,21 @@ TEST_F(MergedRoundServerTest, DoesNotWaitForAPartnerThatIsAheadOrInAnotherLane) 
   EXPECT_EQ(MeasureHold(), 0);
 }
 
+TEST_F(MergedRoundServerTest, ReportsTheBacklogAtTheFirstRequestToEveryOwner) {
+  // Coordinator 0 has a round of two tiles in lane 2, which is held for 8 ms.
+  SendMergedRequest(1, kMatrixIndex - 1, 2);
+  scheduler_.RunFor(1ms);
+  SendMergedRequest(0, kMatrixIndex, 2);
+  SendMergedRequest(0, kMatrixIndex);
+  scheduler_.RunFor(20ms);
+  ASSERT_EQ(GetRecord().replies.size(), 2);
+  EXPECT_EQ(GetRecord().replies[0].backlog, 2 * kTileLength * kColumnCount);
+  EXPECT_EQ(GetRecord().replies[1].backlog, 0);
+  SendMergedRequest(1, kMatrixIndex);
+  scheduler_.RunFor(20ms);
+  EXPECT_EQ(GetRecord(1).replies.at(0).backlog, 2 * kTileLength * kColumnCount);
+}
+
 TEST_F(RoundServerTest, RefusesRoundsPastItsLimit) {
   proto::RoundRequest request = MakeRequest(2);
   request.set_input_part_count(1);

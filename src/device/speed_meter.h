@@ -8,18 +8,22 @@
 
 namespace codedlm::device {
 
-// A moving average of the time that this device needs for one kind of shard, as RoundReply reports
-// it.
+// A moving average of the time that this device needs for its steps, as RoundReply reports it.
 class SpeedMeter {
  public:
-  void RecordStep(const coding::ShareMultiplier::Step& step, Duration time) {
+  // `horizon` is in computing time.
+  explicit SpeedMeter(Duration horizon) : horizon_(horizon) {}
+
+  // The step counts as `work_factor` times its multiplications.
+  void RecordStep(const coding::ShareMultiplier::Step& step, Duration time,
+                  double work_factor = 1) {
     if (time < kMinStepTime) return;
-    const double work = static_cast<double>(step.weight_count) *
+    const double work = work_factor * static_cast<double>(step.weight_count) *
                         std::hypot(step.input_row_count, kernels::kMemoryBoundInputCount);
     auto nanoseconds = static_cast<double>(time.count());
     // A preemption says nothing about the next steps.
     if (work_ > 0) nanoseconds = std::min(nanoseconds, 4 * work * GetCost());
-    const double decay = 1 / (1 + nanoseconds / static_cast<double>(kHorizon.count()));
+    const double decay = 1 / (1 + nanoseconds / static_cast<double>(horizon_.count()));
     nanoseconds_ = nanoseconds_ * decay + nanoseconds;
     work_ = work_ * decay + work;
   }
@@ -29,8 +33,8 @@ class SpeedMeter {
 
  private:
   static constexpr Duration kMinStepTime = std::chrono::microseconds(10);
-  static constexpr Duration kHorizon = std::chrono::milliseconds(30);  // Of computing time.
 
+  Duration horizon_;
   double nanoseconds_ = 0;
   double work_ = 0;
 };

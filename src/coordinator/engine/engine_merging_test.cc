@@ -171,10 +171,12 @@ TEST_F(EngineMergingTest, AnswersShareOneLaneBesideAPromptAndTakeItsLastRow) {
   EXPECT_EQ(count_requests([](const auto& request) { return request.merged_lane() == 2; }), 0);
   ExpectReferenceAnswers();
   const uint32_t head_index = model_.GetConfig().GetMatrixCount() - 1;
-  EXPECT_EQ(count_requests([&](const auto& request) {
-              return request.weights().matrix_index() == head_index && request.merged_lane() == 0;
-            }),
-            0);
+  std::erase_if(requests_, [&](const Request& request) {
+    return request.message.weights().matrix_index() != head_index ||
+           !request.message.has_prefill_rows();
+  });
+  ASSERT_EQ(requests_.size(), 1);
+  EXPECT_GT(requests_[0].message.merged_lane(), 0);
 }
 
 TEST_F(EngineMergingTest, PromptRunsOneLaneAtATimeWhileAnAnswerPassIsLate) {

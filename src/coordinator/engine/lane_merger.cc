@@ -51,8 +51,11 @@ std::optional<MergePlan> LaneMerger::TryStartPass(uint32_t row_count, bool is_be
     notice_.set_row_count(row_count);
     notice_.set_is_beside_prompts(is_beside_prompts);
     notice_.clear_device_costs();
-    for (uint32_t slot = 0; slot < device_count_; ++slot)
+    notice_.clear_cost_corrections();
+    for (uint32_t slot = 0; slot < device_count_; ++slot) {
       notice_.add_device_costs(static_cast<float>(timings_.GetRelativeCost(slot)));
+      notice_.add_cost_corrections(static_cast<float>(timings_.GetCostCorrection(slot)));
+    }
     notice_.set_parity_cost(static_cast<float>(timings_.GetParityCost()));
   }
   if (const TimePoint end_time = FindWaitEnd(); now < end_time) {
@@ -143,9 +146,13 @@ MergePlan LaneMerger::MakePlan() const {
     plan.parity_cost = std::max<double>(plan.parity_cost, notice.parity_cost());
     plan.row_count += notice.row_count();
     plan.is_beside_prompts |= notice.is_beside_prompts();
-    for (uint32_t slot = 0; slot < device_count_; ++slot)
-      plan.device_costs[slot] += notice.device_costs(static_cast<int>(slot));
+    for (int slot = 0; slot < notice.device_costs_size(); ++slot) {
+      plan.device_costs[slot] += notice.device_costs(slot);
+      plan.cost_corrections[slot] +=
+          slot < notice.cost_corrections_size() ? notice.cost_corrections(slot) : 1;
+    }
   }
+  for (double& correction : plan.cost_corrections) correction /= plan.owner_count;
   for (double& cost : plan.device_costs) cost /= plan.owner_count;
   return plan;
 }

@@ -39,6 +39,22 @@ double FindMedian(std::vector<double> values) {
 
 }  // namespace
 
+LoadReports NormalizeLoadReports(LoadReports reports) {
+  std::vector<double> costs;
+  for (auto& [cost, backlog] : reports) {
+    if (!std::isnormal(backlog) || backlog < 0) backlog = 0;
+    if (!std::isnormal(cost) || cost < 0) cost = 0;
+    if (cost > 0) costs.push_back(cost);
+  }
+  if (costs.empty()) return reports;
+  const double median = FindMedian(std::move(costs));
+  for (auto& [cost, backlog] : reports) {
+    if (cost > 0)
+      cost = static_cast<float>(std::clamp(cost / median, kMinReportedCost, kMaxReportedCost));
+  }
+  return reports;
+}
+
 coding::SlotMask DeviceTimings::GetSilentSlots(TimePoint now) const {
   coding::SlotMask slots = 0;
   for (uint32_t slot = 0; slot < devices_.size(); ++slot) {
@@ -132,7 +148,7 @@ void DeviceTimings::RecordReply(uint32_t slot, TimePoint now) {
 }
 
 void DeviceTimings::RecordCompletion(uint32_t slot, Duration latency, Duration median_latency,
-                                     double planned_cost) {
+                                     double planned_correction) {
   Device& device = devices_[slot];
   device.timeout_count = 0;
   device.latency += (latency - device.latency) / 16;
@@ -140,7 +156,7 @@ void DeviceTimings::RecordCompletion(uint32_t slot, Duration latency, Duration m
                         std::max(median_latency, kMinSilenceLimit / 8);
   const bool has_report = device.plain_cost > 0;
   const double cost =
-      std::max(planned_cost / device.reported_cost *
+      std::max(planned_correction *
                    (1 + std::clamp(excess - (has_report ? kToleratedExcess : 0), -1.0, 1.0)),
                has_report ? 1.0 : 0.0);
   device.observed_cost = std::clamp(std::lerp(device.observed_cost, cost, kCostGain),

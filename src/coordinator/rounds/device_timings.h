@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -8,6 +9,16 @@
 #include "coding/code.h"
 
 namespace codedlm::coordinator {
+
+// What a device has said of itself in one round; see RoundReply. Both are 0 without a reply.
+struct LoadReport {
+  float cost = 0;
+  float backlog = 0;
+};
+using LoadReports = std::array<LoadReport, coding::kMaxDeviceCount>;  // By slot.
+
+// Returns the untrusted `reports` with costs relative to their median, and 0 for unusable values.
+LoadReports NormalizeLoadReports(LoadReports reports);
 
 // What a coordinator knows of each device's speed, and how long it waits for a device.
 //
@@ -25,6 +36,8 @@ class DeviceTimings {
   double GetRelativeCost(uint32_t slot) const {
     return devices_[slot].reported_cost * devices_[slot].observed_cost;
   }
+  // Returns the factor of that cost that comes from arrival times.
+  double GetCostCorrection(uint32_t slot) const { return devices_[slot].observed_cost; }
   // Returns how many times longer a parity shard takes than a plain one, or 0 if that is unknown.
   double GetParityCost() const { return parity_cost_; }
   // Returns a moving average of the time from a request to its last share.
@@ -47,9 +60,9 @@ class DeviceTimings {
   // Records any reply, keep-alives included.
   void RecordReply(uint32_t slot, TimePoint now);
   // Records that a device was in time for a whole round, and had sent its shares after `latency`.
-  // Its tiles were planned for `planned_cost`.
+  // Its tiles were planned with a GetCostCorrection of `planned_correction`.
   void RecordCompletion(uint32_t slot, Duration latency, Duration median_latency,
-                        double planned_cost);
+                        double planned_correction);
   // Records the time from a round's last input until half of its devices had finished. It
   // excludes the wait for late ones, which could otherwise extend their own deadlines without
   // bound.

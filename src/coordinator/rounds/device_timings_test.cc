@@ -44,8 +44,8 @@ TEST(DeviceTimingsTest, MissedRoundsDemoteOnlyADeviceThatStaysSilent) {
 TEST(DeviceTimingsTest, SlowDeviceHasAHighCostButNotOneThatStalledOnce) {
   DeviceTimings timings(4);
   for (int round = 100; round > 0; --round) {
-    timings.RecordCompletion(0, 30ms, 10ms, timings.GetRelativeCost(0));
-    timings.RecordCompletion(1, round == 1 ? 500ms : 10ms, 10ms, timings.GetRelativeCost(1));
+    timings.RecordCompletion(0, 30ms, 10ms, timings.GetCostCorrection(0));
+    timings.RecordCompletion(1, round == 1 ? 500ms : 10ms, 10ms, timings.GetCostCorrection(1));
   }
   EXPECT_GT(timings.GetRelativeCost(0), 2);
   EXPECT_LT(timings.GetRelativeCost(1), 1.1);
@@ -63,8 +63,8 @@ TEST(DeviceTimingsTest, ReportedSpeedsSetTheCostsUntilArrivalsContradictThem) {
   EXPECT_EQ(timings.GetRelativeCost(3), 2);
   EXPECT_EQ(timings.GetRelativeCost(4), 0.5);
   for (int round = 0; round < 100; ++round) {
-    timings.RecordCompletion(0, 12ms, 10ms, timings.GetRelativeCost(0));
-    timings.RecordCompletion(4, 20ms, 10ms, timings.GetRelativeCost(4));
+    timings.RecordCompletion(0, 12ms, 10ms, timings.GetCostCorrection(0));
+    timings.RecordCompletion(4, 20ms, 10ms, timings.GetCostCorrection(4));
   }
   EXPECT_EQ(timings.GetRelativeCost(0), 1);
   EXPECT_GT(timings.GetRelativeCost(4), 1.5);

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "coordinator/rounds/device_timings.h"
 #include "coordinator/rounds/round_replies.h"
 #include "coordinator/rounds/round_spec.h"
 
@@ -68,6 +69,7 @@ struct RoundAttempt {
   Duration hold_limit{};          // For how long the devices may wait for other owners' rows.
   BySlot<Duration> held_times{};  // As the devices report them.
   Duration held_time{};           // Their median, once every group is consumed.
+  LoadReports load_reports{};
   TimePoint first_reply_time;
   TimePoint verification_time;  // When the last group had the replies that were consumed.
 };

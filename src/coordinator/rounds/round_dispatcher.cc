@@ -35,7 +35,37 @@ Duration RoundDispatcher::GetReplyTime(const Round& round) const {
   return Duration(round.spec.reply_bytes * 8000 / rate);
 }
 
+void RoundDispatcher::RecordLoadReports(const Round& round) {
+  const proto::RoundRequest& request = round.spec.request;
+  // The next round usually starts before a streamed one ends, but not on every owner.
+  if (!request.has_weights() || request.weights().is_streamed()) return;
+  LoadReports reports{};
+  for (uint32_t slot = 0; slot < reports.size(); ++slot) {
+    // Not every owner has the other slots' replies yet.
+    if (round.attempt.first_tiles[slot].shares != 0)
+      reports[slot] = round.attempt.load_reports[slot];
+  }
+  load_reports_[request.lane()] = NormalizeLoadReports(reports);
+}
+
+LoadReport RoundDispatcher::FindLoadReport(const Round& round, uint32_t slot) const {
+  const proto::RoundRequest& request = round.spec.request;
+  const auto reports = load_reports_.find(request.lane());
+  // The owners need not have had their last passes together. A bulk round waits so long in the
+  // devices' queues that their speeds have changed again.
+  if (reports == load_reports_.end() || request.weights().matrix_index() == 0 || request.is_bulk())
+    return {};
+  return reports->second[slot];
+}
+
+double RoundDispatcher::GetPlannedCorrection(const Round& round, uint32_t slot) const {
+  return round.spec.merge ? round.spec.merge->cost_corrections[slot]
+                          : timings_.GetCostCorrection(slot);
+}
+
 double RoundDispatcher::GetPlannedCost(const Round& round, uint32_t slot) const {
+  if (const double cost = FindLoadReport(round, slot).cost; cost > 0)
+    return cost * GetPlannedCorrection(round, slot);
   return round.spec.merge ? round.spec.merge->device_costs[slot] : timings_.GetRelativeCost(slot);
 }
 
@@ -47,12 +77,16 @@ BySlot<double> RoundDispatcher::GetPlannedWork(const Round& round) const {
   return work;
 }
 
-double RoundDispatcher::GetRoleCost(const Round& round, uint32_t slot) const {
-  const coding::Code& code = devices_.GetCode();
+double RoundDispatcher::GetParityCost(const Round& round) const {
   const RoundSpec& spec = round.spec;
-  if (!code.IsParityRole(code.GetRole(slot, spec.layout.shape.rotation))) return 1;
   const double cost = spec.merge ? spec.merge->parity_cost : timings_.GetParityCost();
   return cost == 0 || spec.request.has_cache() ? spec.parity_cost : cost;
+}
+
+double RoundDispatcher::GetRoleCost(const Round& round, uint32_t slot) const {
+  const coding::Code& code = devices_.GetCode();
+  const uint32_t role = code.GetRole(slot, round.spec.layout.shape.rotation);
+  return code.IsParityRole(role) ? GetParityCost(round) : 1;
 }
 
 void RoundDispatcher::SendInput(Round& round) {
@@ -150,6 +184,14 @@ void RoundDispatcher::SetCosts(const Round& round, bool is_latency_bound,
   coding::ForEachSlot(GetEligibleSlots(round), [&](uint32_t slot) {
     if (is_first_request && spec.request.is_bulk())
       demand.backlogs[slot] = kBacklogWeight * EstimateDeviceBacklog(slot) / tile_time;
+    // The devices run the lanes' gate-and-up rounds in turn, and let other rounds overtake.
+    if (is_first_request && spec.merge && spec.matrix_kind == model::MatrixKind::kGateUp) {
+      const double tile_product_count = 1.0 * spec.layout.tile_length *
+                                        spec.input_layout.column_count * spec.merge->row_count /
+                                        spec.merge->lane_count;
+      demand.backlogs[slot] =
+          FindLoadReport(round, slot).backlog / tile_product_count / GetRoleCost(round, slot);
+    }
     demand.tile_costs[slot] =
         GetPlannedCost(round, slot) * (is_latency_bound ? 1 : GetRoleCost(round, slot));
   });
@@ -206,6 +248,7 @@ void RoundDispatcher::SendRequest(const Round& round, const TileAssignment& tile
     request.add_digest_tiles(selection.digests);
   }
   request.set_round_id(round.attempt.id);
+  request.set_parity_cost(static_cast<float>(GetParityCost(round)));
   const bool is_first = kind == RequestKind::kFirst;
   request.set_first_input_part(is_first ? round.sent_part_count : 0);
   request.set_input_part_count(round.input_part_count - request.first_input_part());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 
 #include "base/event_loop.h"
 #include "coordinator/rounds/device_pool.h"
@@ -37,8 +38,10 @@ class RoundDispatcher {
   // Returns the time that k plain shares need on the link.
   Duration GetReplyTime(const Round& round) const;
 
-  // Returns the relative cost for which the slot's tiles are planned.
-  double GetPlannedCost(const Round& round, uint32_t slot) const;
+  // Returns the DeviceTimings::GetCostCorrection with which the slot's tiles are planned.
+  double GetPlannedCorrection(const Round& round, uint32_t slot) const;
+  // Keeps the devices' reports for the lane's next rounds. Call once a group has been consumed.
+  void RecordLoadReports(const Round& round);
   // Returns each slot's first shares, in tiles of a plain shard.
   BySlot<double> GetPlannedWork(const Round& round) const;
 
@@ -61,6 +64,11 @@ class RoundDispatcher {
 
  private:
   TilePlan PlanRequests(const Round& round) const;
+  // Returns the slot's normalized report from the lane's previous round, or zeros.
+  LoadReport FindLoadReport(const Round& round, uint32_t slot) const;
+  // Returns the relative cost for which the slot's tiles are planned.
+  double GetPlannedCost(const Round& round, uint32_t slot) const;
+  double GetParityCost(const Round& round) const;
   // Returns how many times longer the slot's tiles take than those of a plain shard.
   double GetRoleCost(const Round& round, uint32_t slot) const;
   void SetCosts(const Round& round, bool is_latency_bound, TileDemand& demand) const;
@@ -77,6 +85,7 @@ class RoundDispatcher {
   const DeviceTimings& timings_;
   const RoundsById& active_rounds_;
   RoundTuning tuning_;
+  std::map<uint32_t, LoadReports> load_reports_;  // By lane.
 };
 
 }  // namespace codedlm::coordinator

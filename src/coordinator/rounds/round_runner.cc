@@ -205,6 +205,7 @@ void RoundRunner::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mes
     Duration& held_time = round.attempt.held_times[slot];
     held_time = std::max<Duration>(held_time,
                                    std::chrono::microseconds(message.reply().held_microseconds()));
+    round.attempt.load_reports[slot] = {message.reply().recent_cost(), message.reply().backlog()};
     RecordLatency(round.attempt, slot, now, devices_.GetLiarLimit());
     verifier_.StartVerifications(active->second);
     if (round.state == RoundState::kAskingAll) ScheduleReview();
@@ -459,7 +460,10 @@ void RoundRunner::HandleVerdict(const RoundPointer& round, size_t group_index,
   if (round->state == RoundState::kAskingAll) ScheduleReview();
   // The first verification may have seen a wrong reply, which only a second one rejects.
   if (is_newly_consumed && !verdict.is_accepted) group.verified_arrival_count = 0;
-  if (is_newly_consumed) RecordResults(*round);
+  if (is_newly_consumed) {
+    dispatcher_.RecordLoadReports(*round);
+    RecordResults(*round);
+  }
 
   const bool is_accepted = std::ranges::all_of(round->groups, &RoundGroup::is_accepted);
   if (is_accepted) AcceptRound(round);
@@ -503,7 +507,7 @@ void RoundRunner::AcceptRound(const RoundPointer& round) {
       if (!coding::HasSlot(attempt.replies.GetPendingSlots(), slot)) {
         timings_.RecordCompletion(slot,
                                   std::max(attempt.latencies[slot] - held_time, Duration::zero()),
-                                  median_latency, dispatcher_.GetPlannedCost(*round, slot));
+                                  median_latency, dispatcher_.GetPlannedCorrection(*round, slot));
       } else if (timings_.GetLastReplyTime(slot) < attempt.input_time) {
         timings_.RecordMissedRound(slot, loop_.GetTime());  // A spare share may hide its stall.
       }

@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+#include <limits>
+
 #include "coding/test_support.h"
 #include "coding/weight_shard.h"
 #include "coordinator/rounds/tick.h"
@@ -110,7 +113,7 @@ class RoundRunnerTest : public ::testing::Test {
     answered_counts_.clear();
     consumed_groups_.clear();
     is_accepted_ = false;
-    RoundSpec spec = factory_.MakeSpec(request_, kMatrixIndex, std::vector(kRowCount, 1U));
+    RoundSpec spec = factory_.MakeSpec(request_, kMatrixIndex, std::vector(kRowCount, 1U), merge_);
     spec.consume = [this](size_t row, RoundResult result) {
       EXPECT_TRUE(std::ranges::equal(result.values, GetProduct(row)));
       last_result_ = result.values;
@@ -151,6 +154,8 @@ class RoundRunnerTest : public ::testing::Test {
   void SendReply(uint32_t slot, uint64_t round_id, Bytes payload = {}) const {
     proto::DeviceMessage message;
     message.mutable_reply()->set_round_id(round_id);
+    message.mutable_reply()->set_recent_cost(load_reports_[slot].cost);
+    message.mutable_reply()->set_backlog(load_reports_[slot].backlog);
     transport_.SendMessage(slot, message, std::move(payload));
   }
 
@@ -239,6 +244,8 @@ class RoundRunnerTest : public ::testing::Test {
   RoundRunner runner_{loop_, tasks_, devices_, accuser_, model_.GetDigest(), kTuning};
 
   proto::RoundRequest request_;
+  std::shared_ptr<MergePlan> merge_;
+  LoadReports load_reports_{};
   uint64_t round_id_ = 0;
   std::map<std::pair<uint32_t, size_t>, uint32_t> answered_counts_;  // By slot and request.
   bool sends_digests_ = true;
@@ -312,6 +319,49 @@ TEST_F(RoundRunnerTest, PromptRoundAvoidsADeviceThatOwesTilesToAnother) {
   StartRound();
   EXPECT_FALSE(transport_.requests.contains(busy_slot));
   EXPECT_EQ(runner_.GetCounters().hedged_rounds, 0);
+}
+
+class LoadReportTest : public RoundRunnerTest {
+ protected:
+  LoadReportTest() {
+    merge_ = std::make_shared<MergePlan>(MergePlan{.owner_count = 3, .row_count = 3 * kRowCount});
+    merge_->device_costs.fill(1);
+    merge_->cost_corrections.fill(1);
+    request_.set_merged_lane(1);
+    load_reports_.fill({.cost = 5});
+    StartRound();
+    slot_ = GetFirstSlot();
+  }
+
+  // Ends the round with `report` from slot_, and returns its share count in the next round.
+  int CountNextShares(LoadReport report) {
+    load_reports_[slot_] = report;
+    AnswerRequests(kAllSlots);
+    EXPECT_TRUE(is_accepted_);
+    StartRound();
+    const proto::RoundRequest& request = transport_.requests.at(slot_).front();
+    const auto index = static_cast<int>(slot_);
+    return index < request.share_tiles_size() ? std::popcount(request.share_tiles(index)) : 0;
+  }
+
+  uint32_t slot_ = 0;
+};
+
+TEST_F(LoadReportTest, SlowDeviceLosesItsTilesInTheNextRoundOfThePass) {
+  const int share_count = CountNextShares({.cost = 5});
+  EXPECT_LT(CountNextShares({.cost = 20}), share_count);
+}
+
+TEST_F(LoadReportTest, DeviceThatIsBehindInAnotherLaneLosesItsTilesForOneRound) {
+  const int share_count = CountNextShares({.cost = 5});
+  EXPECT_EQ(CountNextShares({.cost = 5, .backlog = std::numeric_limits<float>::max()}), 0);
+  EXPECT_EQ(CountNextShares({.cost = 5}), share_count);
+}
+
+TEST_F(LoadReportTest, UnusableReportsAreIgnored) {
+  const int share_count = CountNextShares({.cost = 5});
+  for (const float value : {NAN, INFINITY, -1e30F})
+    EXPECT_EQ(CountNextShares({value, value}), share_count);
 }
 
 TEST_F(RoundRunnerTest, SendsInputRowsAsTheyComeAndHasNoDeadlineMeanwhile) {

@@ -32,7 +32,8 @@ struct MergePlan {
   bool is_beside_prompts = false;  // On any of the owners.
   uint32_t rotation = 0;           // This owner's first rows are in this lane, modulo lane_count.
   std::array<double, coding::kMaxDeviceCount> device_costs{};
-  double parity_cost = 0;  // 0 if it is unknown.
+  std::array<double, coding::kMaxDeviceCount> cost_corrections{};  // See DeviceTimings.
+  double parity_cost = 0;                                          // 0 if it is unknown.
 };
 
 using EvidenceCallback = std::function<void(Result<coding::Evidence>)>;

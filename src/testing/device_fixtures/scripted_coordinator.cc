@@ -90,7 +90,10 @@ void ScriptedCoordinator::OnFrame(uint32_t slot, Frame frame) {
   if (message.has_status()) record.status = message.status();
   if (message.has_witness_reply()) record.witness_replies.push_back(message.witness_reply());
   record.stored_block_names += message.stored_blocks().names();
-  if (message.has_reply()) record.replies.push_back(DecodeReply(message.reply(), frame.payload));
+  if (message.has_reply()) {
+    record.replies.push_back(DecodeReply(message.reply(), frame.payload));
+    record.replies.back().backlog = message.reply().backlog();
+  }
   if (message.has_shard_request()) {
     record.shard_requests.push_back(message.shard_request());
     shard_server_.HandleRequest(slot, message.shard_request());

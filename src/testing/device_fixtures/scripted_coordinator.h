@@ -30,6 +30,7 @@ class ScriptedCoordinator final : private TransportHandler {
     TimePoint arrival_time;
     std::vector<PieceValues> pieces;
     SharedBytes payload;
+    float backlog = 0;
   };
   struct DeviceRecord {
     proto::DeviceStatus status;  // The last one of the current connection.
