@@ -9,8 +9,8 @@
 namespace codedlm::coordinator {
 namespace {
 
-// The kernels work on whole multiples of this many rows.
-constexpr uint32_t kTileStep = 32;
+// The decoder and the kernels work on whole multiples of this many rows.
+constexpr uint32_t kTileStep = 64;
 // A typical device's memory rate and multiplication rate, per nanosecond.
 constexpr double kDeviceBytesPerNanosecond = 6;
 constexpr double kDeviceProductsPerNanosecond = 100;
@@ -97,7 +97,7 @@ uint32_t WeightRoundFactory::ChooseTileLength(uint32_t matrix_index) const {
   const uint64_t min_length =
       std::max<uint64_t>(DivideRoundingUp(segment_length, coding::kMaxTileCount),
                          tuning_.min_tile_weight_count / shape.column_count);
-  const uint32_t step = segment_length >= 8 * kTileStep ? kTileStep : kernels::kPanelRows;
+  const uint32_t step = segment_length >= 4 * kTileStep ? kTileStep : kernels::kPanelRows;
   return std::min<uint64_t>(segment_length, RoundUp(min_length, step));
 }
 
