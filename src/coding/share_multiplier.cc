@@ -13,14 +13,12 @@ constexpr size_t kRowStep = 2 * kernels::kPanelRows;
 }  // namespace
 
 ShareMultiplier::Step ShareMultiplier::RunStep(WeightShareComputation& first, uint32_t end_block,
-                                               std::span<WeightShareComputation* const> others,
-                                               bool is_spare) {
+                                               std::span<WeightShareComputation* const> others) {
   TileMask tiles = 0;
   ForEachSlot(first.tiles_.GetTiles(), [&](uint32_t tile) {
     if (first.progress_[tile].block_count < end_block) tiles |= MakeSlotMask(tile);
   });
   if ((tiles & first.tiles_.shares) != 0) tiles &= first.tiles_.shares;
-  if (is_spare) tiles = std::bit_floor(first.spare_tiles & ~first.computed_tiles_);
   uint32_t tile = std::countr_zero(tiles);
   const uint32_t first_block = first.progress_[tile].block_count;
   if (first.progress_[tile].row_count > 0) end_block = first.input_layout_.block_count;
@@ -61,8 +59,8 @@ void ShareMultiplier::ListMembers(WeightShareComputation& first, uint32_t tile, 
   for (WeightShareComputation* other : others) {
     if (other->shard_ == first.shard_ && other->layout_.tile_length == first.layout_.tile_length &&
         other->input_layout_.block_count == first.input_layout_.block_count &&
-        HasSlot(other->tiles_.GetTiles() | other->spare_tiles, tile) &&
-        other->CountInputBlocks() >= end_block && other->progress_[tile] == first.progress_[tile]) {
+        HasSlot(other->tiles_.GetTiles(), tile) && other->CountInputBlocks() >= end_block &&
+        other->progress_[tile] == first.progress_[tile]) {
       members.push_back(other);
     }
   }

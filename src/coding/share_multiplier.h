@@ -27,7 +27,7 @@ class ShareMultiplier {
   // thread. Its shares precede its digests. Requires that CountMultipliedBlocks() < end_block <=
   // CountInputBlocks(). Any of `others` can join the step.
   Step RunStep(WeightShareComputation& first, uint32_t end_block,
-               std::span<WeightShareComputation* const> others, bool is_spare = false);
+               std::span<WeightShareComputation* const> others);
 
  private:
   // Some blocks of the input rows of several rounds.

@@ -27,8 +27,6 @@ class WeightShareComputation {
   uint32_t CountMultipliedBlocks() const;
   // Returns the multiplications that the share tiles still need.
   uint64_t CountRemainingProducts() const;
-  TileMask spare_tiles = 0;
-  int CountSpares() const { return std::popcount(spare_tiles & computed_tiles_); }
   TileMask GetComputedTiles() const { return computed_tiles_; }
 
   // Appends the computed `tiles` of the group that has `layout` and starts at input `first_row`.

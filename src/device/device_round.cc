@@ -36,11 +36,6 @@ std::optional<DeviceRound> DeviceRound::Create(ShareService& service,
   DeviceRound round(service, request, tiles, std::move(groups));
   round.weights_.emplace(matrix, GetInputLayout(service.GetSpec(), work), round.groups_[0].layout,
                          tiles);
-  for (uint32_t free = round.groups_[0].layout.GetAllTiles() & ~tiles.GetTiles(), n = 0;
-       free && n < request.spare_tile_count() && !tiles.digests; ++n) {
-    round.weights_->spare_tiles |= std::bit_floor(free);
-    free &= ~std::bit_floor(free);
-  }
   round.memory_bytes_ =
       work.row_count() * (2 * matrix.GetColumnCount() + sizeof(int32_t) * matrix.GetRowCount());
   return round;
@@ -107,7 +102,7 @@ bool DeviceRound::ComputeCacheShare() {
 }
 
 coding::TileMask DeviceRound::GetComputedTiles() const {
-  if (weights_) return weights_->GetComputedTiles() & tiles_.GetTiles();
+  if (weights_) return weights_->GetComputedTiles();
   return cache_share_ != nullptr ? tiles_.GetTiles() : 0;
 }
 
@@ -117,8 +112,6 @@ coding::TileMask DeviceRound::GetSendableTiles() const {
 }
 
 bool DeviceRound::HasReply() const {
-  if (weights_ && GetState() == State::kDone)
-    return (weights_->GetComputedTiles() & weights_->spare_tiles & ~sent_spares) != 0;
   const coding::TileMask tiles = GetSendableTiles();
   if ((tiles_.shares & ~tiles) == 0) return (unsent_tiles_.back() & tiles) != 0;
   return CountValues(tiles) >= sent_value_count_ + min_reply_value_count_;
@@ -127,16 +120,6 @@ bool DeviceRound::HasReply() const {
 DeviceRound::Reply DeviceRound::TakeReply() {
   Bytes payload;
   payload.reserve(4 * min_reply_value_count_);
-  if (weights_ && GetState() == State::kDone) {
-    const coding::TileMask spares =
-        weights_->GetComputedTiles() & weights_->spare_tiles & ~sent_spares;
-    sent_spares |= spares;
-    coding::ForEachSlot(spares, [&](uint32_t tile) {
-      for (uint32_t i = 0; i < groups_.size(); ++i)
-        weights_->AppendPiece(groups_[i].layout, i, groups_[i].first_row, {1U << tile, 0}, payload);
-    });
-    return {std::move(payload), GetLinkTime(CountValues(spares))};
-  }
   const coding::TileMask tiles = GetSendableTiles();
   const size_t remaining_count = CountValues(tiles_.shares) - sent_value_count_;
   // The last reply of a round is not much shorter than the others.

@@ -46,11 +46,6 @@ class DeviceRound {
   // State kComputing, of a cache round. Returns false if a block is missing.
   bool ComputeCacheShare();
 
-  bool HasSpareWork() const {
-    return weights_ && weights_->HasAllInput() &&
-           (weights_->spare_tiles & ~weights_->GetComputedTiles()) != 0;
-  }
-  coding::TileMask sent_spares = 0;
   // Returns whether enough is computed for a reply.
   bool HasReply() const;
 

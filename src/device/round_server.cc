@@ -165,26 +165,6 @@ RoundServer::EntryIterator RoundServer::FindOrAddRound(uint32_t coordinator_id,
                           .load_report = report});
 }
 
-bool RoundServer::RunSpareStep() {
-  Entry* next = nullptr;
-  for (Entry& entry : entries_) {
-    if (entry.hold_end_time || !entry.round.HasSpareWork()) continue;
-    if (next == nullptr ||
-        entry.round.GetWeights()->CountSpares() < next->round.GetWeights()->CountSpares())
-      next = &entry;
-  }
-  if (next == nullptr) return false;
-  other_computations_.clear();
-  for (Entry& other : entries_) {
-    if (other.coordinator_id != next->coordinator_id && other.round.HasSpareWork() &&
-        other.round.GetRequest().merged_lane() == next->round.GetRequest().merged_lane())
-      other_computations_.push_back(other.round.GetWeights());
-  }
-  multiplier_.RunStep(*next->round.GetWeights(), next->round.GetWeights()->CountInputBlocks(),
-                      other_computations_, true);
-  return true;
-}
-
 double RoundServer::CountBacklog(uint32_t merged_lane) const {
   double count = 0;
   for (const Entry& entry : entries_) {
@@ -219,8 +199,6 @@ void RoundServer::RunStep() {
       SendReply(next->coordinator_id, next->round.GetRequest().round_id());
       entries_.erase(next);
     }
-  } else if (RunSpareStep()) {
-    ScheduleStep();
   } else if (!predicted_weights_.empty()) {
     ScheduleStep();
     PrefetchWeights();
@@ -329,9 +307,7 @@ TimePoint RoundServer::SendDueRepliesTo(uint32_t coordinator_id) {
     SendReply(coordinator_id, entry->round.GetRequest().round_id(), std::move(reply.payload),
               &*entry);
     link.idle_time += reply.link_time;
-    if (entry->round.GetState() == State::kDone && !entry->round.HasSpareWork() &&
-        !entry->round.HasReply())
-      entries_.erase(entry);
+    if (entry->round.GetState() == State::kDone) entries_.erase(entry);
   }
 
   if (std::ranges::none_of(entries_, [&](const Entry& entry) {
@@ -350,8 +326,8 @@ RoundServer::EntryIterator RoundServer::FindNextSender(uint32_t coordinator_id) 
   auto next = entries_.end();
   const auto get_rank = [](const Entry& entry) {
     const proto::RoundRequest& request = entry.round.GetRequest();
-    return std::tuple(entry.round.GetState() == State::kDone, request.reply_microseconds() > 0,
-                      request.is_bulk(), request.weights().is_streamed(), entry.input_time);
+    return std::tuple(request.reply_microseconds() > 0, request.is_bulk(),
+                      request.weights().is_streamed(), entry.input_time);
   };
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
     if (entry->coordinator_id == coordinator_id && entry->round.HasReply() &&

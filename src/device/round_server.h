@@ -68,7 +68,6 @@ class RoundServer {
                       const ServiceSpec& spec);
   // Returns the multiplications that the merged lanes other than `merged_lane` still need.
   double CountBacklog(uint32_t merged_lane) const;
-  bool RunSpareStep();
   void StartRound(Entry& entry, const proto::RoundRequest& last_frame);
   uint32_t CountCommonBlocks(const Entry& entry, TimePoint now) const;
   // Returns when the next hold ends.

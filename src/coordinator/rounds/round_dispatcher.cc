@@ -259,7 +259,6 @@ void RoundDispatcher::SendRequest(const Round& round, const TileAssignment& tile
                                              ~timings_.GetSilentSlots(loop_.GetTime()));
   } else {
     request.clear_merged_lane();
-    if (!is_first) request.clear_spare_tile_count();
   }
   if (!request.is_background())
     request.set_keep_alive_microseconds(CountMicroseconds(timings_.GetSilenceLimit() / 2));

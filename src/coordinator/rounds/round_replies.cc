@@ -28,34 +28,8 @@ coding::TileSelection RoundReplies::FindCompleteTiles(uint32_t slot) const {
 
 bool RoundReplies::AddReply(uint32_t slot, const SharedBytes& payload) {
   std::optional<std::vector<coding::SharePiece>> pieces = coding::ParsePieces(slot, payload);
-  coding::TileSelection requested = requested_tiles_[slot];
+  const coding::TileSelection requested = requested_tiles_[slot];
   if (!pieces) return false;
-  if (surplus_count) {
-    requested.shares = ~0U;
-    std::erase_if(*pieces, [&](const coding::SharePiece& piece) {
-      Group& g = groups_[piece.group];
-      if (piece.tiles.digests) return false;
-      if ((piece.tiles.shares & ~g.received_tiles[slot].shares) == 0) return true;
-      if (piece.tiles.shares & g.received_tiles[slot].shares) {
-        std::erase_if(g.pieces, [&](const auto& o) {
-          if (o.slot != slot || !(o.tiles.shares & piece.tiles.shares)) return false;
-          g.received_tiles[slot].shares &= ~o.tiles.shares;
-          coding::ForEachSlot(o.tiles.shares, [&](uint32_t t) {
-            g.share_slots[t] &= ~(1U << slot);
-            g.reply_slots[t] &= ~(1U << slot);
-          });
-          return true;
-        });
-        return false;
-      }
-      bool need = false;
-      coding::ForEachSlot(piece.tiles.shares, [&](uint32_t t) {
-        need |= coding::CountSlots(g.share_slots[t]) < surplus_count;
-      });
-      if (!need) g.received_tiles[slot].shares |= piece.tiles.shares;
-      return !need;
-    });
-  }
   // Each piece keeps the whole payload in memory, so all are checked first.
   for (Group& group : groups_) group.new_tiles = group.received_tiles[slot];
   for (const coding::SharePiece& piece : *pieces) {

@@ -14,7 +14,6 @@ class RoundReplies {
  public:
   explicit RoundReplies(const std::vector<coding::TileLayout>& group_layouts);
 
-  uint32_t surplus_count = 0;
   // `tiles` must not repeat a tile in the same form.
   void AddRequest(uint32_t slot, coding::TileSelection tiles);
   const TileAssignment& GetRequestedTiles() const { return requested_tiles_; }

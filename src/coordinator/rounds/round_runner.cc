@@ -75,9 +75,6 @@ uint64_t RoundRunner::StartRound(RoundSpec spec) {
     groups.back().layout.shape.vector_count = spec.layout.shape.vector_count / row_count * count;
     groups.back().is_previewing = spec.request.weights().is_streamed();
   }
-  if (spec.request.has_weights() && !spec.request.is_bulk() && !spec.request.is_background() &&
-      (spec.request.weights().is_streamed() || spec.request.weights().has_input_blocks()))
-    spec.request.set_spare_tile_count(coding::kMaxTileCount);
   RoundAttempt attempt = MakeAttempt(groups);
   active_rounds_[last_round_id_] = std::make_shared<Round>(
       Round{std::move(spec), row_count, std::move(groups), std::move(attempt)});
@@ -265,13 +262,7 @@ void RoundRunner::StartCollecting(Round& round) {
 // Returns whether the reply has added pieces.
 bool RoundRunner::AddReply(Round& round, uint32_t slot, const SharedBytes& payload) {
   RoundAttempt& attempt = round.attempt;
-  if (round.spec.request.spare_tile_count() > 0 && !payload->empty()) {
-    if (round.state == RoundState::kAccepted) return false;
-    attempt.replies.surplus_count =
-        attempt.has_rejection || devices_.GetQuorumSize() > devices_.GetCode().GetDataShardCount()
-            ? coding::kMaxDeviceCount
-            : devices_.GetQuorumSize();
-  } else if (!coding::HasSlot(attempt.replies.GetPendingSlots() & ~attempt.failed_slots, slot))
+  if (!coding::HasSlot(attempt.replies.GetPendingSlots() & ~attempt.failed_slots, slot))
     return false;
   if (!payload->empty()) {
     if (round.state != RoundState::kSendingInput && attempt.replies.AddReply(slot, payload))
