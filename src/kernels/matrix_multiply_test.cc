@@ -128,15 +128,15 @@ TEST_P(MatrixMultiplyTest, IsExactAtExtremeValuesAndMaximumWidth) {
   }
 }
 
-// With 8-bit values, 16 is the last magnitude of small AVX2 lanes, 63 of small NEON lanes, and 64
-// of small pairs.
+// With 8-bit values, 16 is the last magnitude of small AVX2 lanes, 32 of small halves, 63 of small
+// NEON lanes, and 64 of small pairs.
 TEST_P(MatrixMultiplyTest, IsExactAtTheLimitsOfNarrowInputs) {
   constexpr size_t kColumnCount = 300;
   for (const ValueRange& range : kValueRanges) {
     auto values = DrawValues<int32_t>(20 * kColumnCount, range.min_value, range.max_value);
     std::fill_n(values.begin(), kColumnCount, range.min_value);
     std::fill_n(values.begin() + kColumnCount, kColumnCount, range.max_value);
-    for (const int magnitude : {1, 8, 9, 16, 17, 32, 63, 64, 65, 67}) {
+    for (const int magnitude : {1, 8, 9, 16, 17, 32, 33, 63, 64, 65, 67}) {
       for (const size_t input_count : {1, 2, 9, 17}) {
         for (const int sign : {-1, 1}) {
           auto input = DrawValues<int8_t>(input_count * kColumnCount, 1 - magnitude, magnitude - 1);

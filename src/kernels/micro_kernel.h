@@ -35,6 +35,8 @@ inline constexpr StepFlags kContinuesByteRun = 2;
 inline constexpr StepFlags kContinuesNarrowRun = 4;
 // Only the products of 8-bit values with two adjacent columns.
 inline constexpr StepFlags kHasSmallPairs = 8;
+// Only the products of 8-bit values with each half of the step.
+inline constexpr StepFlags kHasSmallHalves = 16;
 
 // Sets the flags of each step of `input`, which is shaped as in MicroKernelArguments. It may read
 // kLineSize bytes beyond the last step.

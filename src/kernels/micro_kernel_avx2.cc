@@ -9,8 +9,8 @@
 // matrix values get a bias of 2^(kBits - 1). A 16-bit lane takes bytes 0 and 1, or 2 and 3, of each
 // word. A run is consecutive steps whose products share the lanes, which are widened at its end.
 // ClassifySteps ends a run before any lane could overflow. With 8-bit values even one step can be
-// too large. Then each pair of products is widened at once, or if a pair could saturate, each
-// nibble of the values is multiplied separately.
+// too large. Then each half of it is widened, or each pair of products, or if a pair could
+// saturate, each nibble of the values is multiplied separately.
 //
 // The values of a step stay in registers and the sums in the L1 cache, so that all input rows share
 // the cost of extracting the values.
@@ -112,18 +112,22 @@ template <bool kStartsRun, bool kEndsRun, size_t kInputCount>
       : "memory");
 }
 
-// Adds the products of one step to the sums, each widened at once.
+// Adds the products of one step to the sums, and widens them after every kLaneWords words.
+template <size_t kLaneWords>
 [[CODEDLM_TARGET_AVX2]] void AddWidenedProducts(const StepValues& values, const int8_t* input,
                                                 std::span<Halves> sums) {
   _Pragma("GCC unroll 2") for (Halves& row_sums : sums) {
     Halves totals = row_sums;
-    CODEDLM_UNROLL for (const Halves& word_values : values) {
-      const Vector word = _mm256_broadcastd_epi32(_mm_loadu_si32(input));
+    Halves lanes = {};
+    CODEDLM_UNROLL for (size_t word = 0; word < kStepWords; ++word) {
+      const Vector broadcast = _mm256_broadcastd_epi32(_mm_loadu_si32(input));
       input += kWordSize;
       CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
-        const Vector pairs = _mm256_maddubs_epi16(word_values[half], word);
+        const Vector pairs = _mm256_maddubs_epi16(values[word][half], broadcast);
+        lanes[half] = word % kLaneWords == 0 ? pairs : _mm256_add_epi16(lanes[half], pairs);
+        if ((word + 1) % kLaneWords != 0) continue;
         totals[half] =
-            _mm256_add_epi32(totals[half], _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+            _mm256_add_epi32(totals[half], _mm256_madd_epi16(lanes[half], _mm256_set1_epi16(1)));
         asm("" : "+x"(totals[half]));  // Stops g++ from reordering the additions, which spills.
       }
     }
@@ -217,8 +221,10 @@ struct Avx2Kernel {
       AddProducts<true, false>(LoadStep(cursor, step), input, one, accumulators);
     } else if (kBits < 8 || (cursor.GetStepFlags(step) & kIsSmallStep) != 0) {
       AddProducts<true, true>(LoadStep(cursor, step), input, one, accumulators);
+    } else if ((cursor.GetStepFlags(step) & kHasSmallHalves) != 0) {
+      AddWidenedProducts<kStepWords / 2>(LoadStep(cursor, step), input, accumulators.sums);
     } else if ((cursor.GetStepFlags(step) & kHasSmallPairs) != 0) {
-      AddWidenedProducts(LoadStep(cursor, step), input, accumulators.sums);
+      AddWidenedProducts<1>(LoadStep(cursor, step), input, accumulators.sums);
     } else {
       AddProducts<true, true>(LoadStep(cursor, step, 0), input, one, accumulators);
       AddProducts<true, true>(LoadStep(cursor, step, 1), input, sixteen, accumulators);
@@ -302,15 +308,24 @@ struct LaneSums {
   std::array<Vector, kVectorCount> sums;
 };
 
+// Returns those of kHasSmallPairs and kHasSmallHalves that apply.
 template <size_t kVectorCount>
-[[CODEDLM_TARGET_AVX2]] bool ArePairsSmall(const int8_t* rows) {
-  Vector maxima = {};
+[[CODEDLM_TARGET_AVX2]] int ClassifyLargeStep(const int8_t* rows) {
+  Vector pair_maxima = {};
+  Vector half_maxima = {};
   CODEDLM_UNROLL for (size_t i = 0; i < 2 * kVectorCount; ++i) {
     const Vector values = _mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(rows) + i);
-    maxima = _mm256_max_epi16(maxima,
-                              _mm256_abs_epi16(_mm256_maddubs_epi16(_mm256_set1_epi8(1), values)));
+    const Vector positive = _mm256_max_epi8(values, Vector{});
+    const Vector negative = _mm256_sub_epi8(positive, values);
+    for (const Vector magnitudes : {positive, negative}) {
+      const Vector sums = _mm256_maddubs_epi16(magnitudes, _mm256_set1_epi8(1));
+      pair_maxima = _mm256_max_epi16(pair_maxima, sums);
+      half_maxima =
+          _mm256_max_epi16(half_maxima, _mm256_add_epi16(sums, _mm256_srli_epi64(sums, 32)));
+    }
   }
-  return AreSumsSmall(maxima, 8);
+  return kHasSmallPairs * AreSumsSmall(pair_maxima, 8) +
+         kHasSmallHalves * AreSumsSmall(half_maxima, 8);
 }
 
 // It also reads up to 3 rows of the next step, which can only shorten the runs.
@@ -324,9 +339,7 @@ template <size_t kVectorCount>
     step_flags = static_cast<StepFlags>(kIsSmallStep * step.IsSmall(8) +
                                         kContinuesByteRun * byte_run.ExtendRun(step, 8) +
                                         kContinuesNarrowRun * narrow_run.ExtendRun(step, 5));
-    if ((step_flags & kIsSmallStep) == 0 && ArePairsSmall<kVectorCount>(input)) {
-      step_flags |= kHasSmallPairs;
-    }
+    if ((step_flags & kIsSmallStep) == 0) step_flags |= ClassifyLargeStep<kVectorCount>(input);
     input += input_count * kStepColumns;
   }
 }
