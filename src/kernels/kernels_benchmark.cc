@@ -181,7 +181,7 @@ void MeasureMultiply(benchmark::State& state, const MultiplyCase& shape) {
   for (size_t index = 0; state.KeepRunning(); ++index) {
     for (size_t column = 0; column < column_count; column += block_columns) {
       for (size_t i = 0; i < input_count; ++i) input_rows[i] = &values[i * column_count + column];
-      input.AssignRows(input_rows, block_columns);
+      input.AssignRows(input_rows, block_columns, &copies.front());
       for (size_t row = 0; row < row_count; row += kRangeRowCount) {
         for (size_t i = 0; i < input_count; ++i) outputs[i] = &output[i * row_count + row];
         MultiplyMatrixBlock(copies[index % copies.size()],

@@ -7,6 +7,7 @@
 #include "kernels/packed_input.h"
 #include "kernels/panel_layout.h"
 #include "kernels/simd.h"
+#include "kernels/strassen_input.h"
 
 namespace codedlm::kernels {
 
@@ -41,6 +42,7 @@ class Multiplication {
         columns_(columns),
         layout_(matrix.GetRowCount(), matrix.GetColumnCount(), matrix.GetValueBits()),
         packed_input_(input.GetPackedInput()),
+        strassen_input_(input.GetStrassenInput()),
         overflow_multiplier_(matrix, columns, packed_input_),
         outputs_(outputs),
         adds_(adds),
@@ -76,7 +78,14 @@ class Multiplication {
     for (size_t row = first_row; row < end_row; row += kBatchRows) {
       const size_t row_count = std::min(kBatchRows, end_row - row);
       overflow_multiplier_.PrefetchEntries({row, row_count});
-      for (size_t offset = 0; offset < row_count; offset += strip_rows) {
+      size_t offset = 0;
+      if (layout_.low.bits == 5 && !strassen_input_.IsEmpty()) {
+        for (; offset + kPanelRows < row_count; offset += 2 * kPanelRows) {
+          MultiplyPanelPair({row + offset, std::min(2 * kPanelRows, row_count - offset)},
+                            low + offset);
+        }
+      }
+      for (; offset < row_count; offset += strip_rows) {
         const RowRange strip = {row + offset, std::min(strip_rows, row_count - offset)};
         MultiplyPlane(layout_.low, strip, low + offset);
         if (high != nullptr) MultiplyPlane(layout_.high, strip, high + offset);
@@ -126,17 +135,31 @@ class Multiplication {
     });
   }
 
+  size_t GetOffset(const PlaneLayout& plane, size_t row) const {
+    return plane.offset + row / kPanelRows * plane.panel_size +
+           internal::GetPanelSize(columns_.first_column, plane.bits);
+  }
+
+  // Returns the offset of what is multiplied after `strip`.
+  size_t GetNextOffset(const PlaneLayout& plane, RowRange strip) const {
+    const size_t end_row = strip.first_row + strip.row_count;
+    return GetOffset(plane, end_row == rows_.first_row + rows_.row_count ? next_row_ : end_row);
+  }
+
+  void MultiplyPanelPair(RowRange strip, int32_t* output) const {
+    const auto* bytes = reinterpret_cast<const int8_t*>(matrix_.GetBytes().data());
+    strassen_input_.MultiplyPanels(
+        {.lines = bytes + GetOffset(layout_.low, strip.first_row),
+         .panel_stride = layout_.low.panel_size,
+         .next_address = reinterpret_cast<uintptr_t>(bytes) + GetNextOffset(layout_.low, strip)},
+        output, kBatchRows);
+  }
+
   void MultiplyPlane(const PlaneLayout& plane, RowRange strip, int32_t* output) const {
     const auto* segment = reinterpret_cast<const int8_t*>(matrix_.GetBytes().data());
     const size_t panel_count = DivideRoundingUp(strip.row_count, kPanelRows);
-    const auto get_offset = [&](size_t row) {
-      return plane.offset + row / kPanelRows * plane.panel_size +
-             internal::GetPanelSize(columns_.first_column, plane.bits);
-    };
-    const size_t strip_offset = get_offset(strip.first_row);
-    const size_t end_row = strip.first_row + strip.row_count;
-    const size_t next_strip_offset =
-        get_offset(end_row == rows_.first_row + rows_.row_count ? next_row_ : end_row);
+    const size_t strip_offset = GetOffset(plane, strip.first_row);
+    const size_t next_strip_offset = GetNextOffset(plane, strip);
     const size_t step_size = internal::GetPanelSize(kStepColumns, plane.bits);
     const size_t step_count =
         RoundUp(columns_.column_count, internal::GetBlockColumns(plane.bits)) / kStepColumns;
@@ -170,6 +193,7 @@ class Multiplication {
   ColumnRange columns_;
   internal::MatrixLayout layout_;
   const PackedInput& packed_input_;
+  const internal::StrassenInput& strassen_input_;
   internal::OverflowMultiplier overflow_multiplier_;
   std::span<Output* const> outputs_;
   bool adds_;
@@ -195,7 +219,7 @@ void MultiplyMatrixInto(const PackedMatrixView& matrix, RowRange rows,
                         std::span<const int8_t> values, std::span<Output> output,
                         size_t output_stride, ThreadPool* pool) {
   thread_local MatrixInput input;
-  input.Assign(values, matrix.GetColumnCount(), pool);
+  input.Assign(values, matrix.GetColumnCount(), &matrix, pool);
   const size_t row_count = rows.row_count;
   const size_t column_count = matrix.GetColumnCount();
   const size_t input_count = input.GetRowCount();
@@ -215,29 +239,40 @@ void MultiplyMatrixInto(const PackedMatrixView& matrix, RowRange rows,
 
 }  // namespace
 
-MatrixInput::MatrixInput() : packed_input_(std::make_unique<PackedInput>()) {}
+MatrixInput::MatrixInput()
+    : packed_input_(std::make_unique<PackedInput>()),
+      strassen_input_(std::make_unique<internal::StrassenInput>()) {}
 MatrixInput::MatrixInput(MatrixInput&&) noexcept = default;
 MatrixInput& MatrixInput::operator=(MatrixInput&&) noexcept = default;
 MatrixInput::~MatrixInput() = default;
 
-void MatrixInput::Assign(std::span<const int8_t> values, size_t column_count, ThreadPool* pool) {
+void MatrixInput::Assign(std::span<const int8_t> values, size_t column_count,
+                         const PackedMatrixView* matrix, ThreadPool* pool) {
   const size_t row_count = values.size() / column_count;
   CODEDLM_CHECK(values.size() == row_count * column_count);
   std::vector<const int8_t*> rows(row_count);
   for (size_t row = 0; row < row_count; ++row) rows[row] = &values[row * column_count];
-  AssignRows(rows, column_count, pool);
+  AssignRows(rows, column_count, matrix, pool);
 }
 
 void MatrixInput::AssignRows(std::span<const int8_t* const> rows, size_t column_count,
-                             ThreadPool* pool) {
-  packed_input_->Reset(rows.size(), column_count);
-  constexpr size_t kMinTaskInputSize = size_t{1} << 17;
-  SplitOverThreads(pool, packed_input_->GetGroupCount(),
-                   rows.size() * column_count / kMinTaskInputSize, [&](size_t begin, size_t end) {
-                     for (size_t group = begin; group < end; ++group) {
-                       packed_input_->StoreGroup(group, rows);
-                     }
-                   });
+                             const PackedMatrixView* matrix, ThreadPool* pool) {
+  const bool uses_strassen = matrix != nullptr && matrix->GetValueBits() == 5 &&
+                             internal::StrassenInput::IsShapeSupported(rows.size(), column_count);
+  strassen_input_->Clear();
+  packed_input_->Reset(rows.size(), column_count, uses_strassen ? 2 : 1);
+  const auto for_each_group = [&](const auto& process_group) {
+    constexpr size_t kMinTaskInputSize = size_t{1} << 17;
+    SplitOverThreads(pool, packed_input_->GetGroupCount(),
+                     rows.size() * column_count / kMinTaskInputSize, [&](size_t begin, size_t end) {
+                       for (size_t group = begin; group < end; ++group) process_group(group);
+                     });
+  };
+  for_each_group([&](size_t group) { packed_input_->StoreGroup(group, rows); });
+  if (uses_strassen) strassen_input_->Assign(rows, *packed_input_);
+  // Otherwise the micro-kernels get only the last panel of a range with an odd count.
+  if (strassen_input_->IsEmpty())
+    for_each_group([&](size_t group) { packed_input_->ClassifySteps(group); });
 }
 
 size_t MatrixInput::GetRowCount() const { return packed_input_->GetRowCount(); }

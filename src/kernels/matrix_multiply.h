@@ -46,7 +46,8 @@ void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows,
 
 namespace internal {
 class PackedInput;
-}
+class StrassenInput;
+}  // namespace internal
 
 // Input rows that are packed once, for any number of products. Keeps its memory from one Assign to
 // the next. Const methods are thread-safe.
@@ -57,18 +58,22 @@ class MatrixInput {
   MatrixInput& operator=(MatrixInput&&) noexcept;
   ~MatrixInput();
 
-  // Copies `values`, shaped [input row][column_count].
-  void Assign(std::span<const int8_t> values, size_t column_count, ThreadPool* pool = nullptr);
-  // Copies `column_count` values from each of `rows`.
+  // Copies `column_count` values from each of `rows`. Products with any matrix are exact, and those
+  // with `matrix` are the fastest.
   void AssignRows(std::span<const int8_t* const> rows, size_t column_count,
-                  ThreadPool* pool = nullptr);
+                  const PackedMatrixView* matrix = nullptr, ThreadPool* pool = nullptr);
+  // As AssignRows, from `values` shaped [input row][column_count].
+  void Assign(std::span<const int8_t> values, size_t column_count,
+              const PackedMatrixView* matrix = nullptr, ThreadPool* pool = nullptr);
 
   size_t GetRowCount() const;
   size_t GetColumnCount() const;
   const internal::PackedInput& GetPackedInput() const { return *packed_input_; }
+  const internal::StrassenInput& GetStrassenInput() const { return *strassen_input_; }
 
  private:
   std::unique_ptr<internal::PackedInput> packed_input_;
+  std::unique_ptr<internal::StrassenInput> strassen_input_;
 };
 
 // Multiplies the block of `matrix` in `rows` and `columns` by `input`, which has only `columns`, on

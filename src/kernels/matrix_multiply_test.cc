@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "kernels/instruction_set_fixture.h"
+#include "kernels/strassen_input.h"
 
 namespace codedlm::kernels {
 namespace {
@@ -36,7 +37,7 @@ class MatrixMultiplyTest : public InstructionSetTest {
         input_rows.push_back(&input[row * column_count + first_column]);
         outputs.push_back(&output[row * stride]);
       }
-      block_input.AssignRows(input_rows, columns.column_count);
+      block_input.AssignRows(input_rows, columns.column_count, &matrix);
       MultiplyMatrixBlock(matrix, {0, matrix.GetRowCount()}, columns, block_input, outputs,
                           /*adds=*/first_column + block_columns < column_count);
     }
@@ -183,6 +184,23 @@ TEST_P(MatrixMultiplyTest, IsExactWhereOneStepHasLargeInputs) {
       step[columns / 16] = step[columns % 16] = value;
       ExpectExactProduct(values, kColumnCount, 8, input);
     }
+  }
+}
+
+// With 2 pairs of panels, one more panel, and overflow entries. The column blocks are shorter than
+// the prefetch distance.
+TEST_P(MatrixMultiplyTest, IsExactForLargeBatchesOfFiveBitValues) {
+  constexpr size_t kColumnCount = 96;
+  auto values = DrawValues<int32_t>(69 * kColumnCount, -16, 15);
+  for (size_t i = 0; i < values.size(); i += 997) values[i] = 40;
+  const Bytes bytes = PackMatrix<int32_t>(69, kColumnCount, values, {.min_value_bits = 5});
+  const PackedMatrixView matrix = *PackedMatrixView::Parse(bytes);
+  for (const size_t input_count : {19, 25, 32, 37}) {
+    const auto input = DrawValues<int8_t>(input_count * kColumnCount, -55, 55);
+    MatrixInput packed;
+    packed.Assign(input, kColumnCount, &matrix);
+    EXPECT_EQ(packed.GetStrassenInput().IsEmpty(), GetInstructionSet() != InstructionSet::kAvx2);
+    ExpectExactProduct(values, kColumnCount, 5, input);
   }
 }
 

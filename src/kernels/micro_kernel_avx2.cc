@@ -2,8 +2,11 @@
 
 #include <immintrin.h>
 
+#include <numeric>
+
 #include "kernels/instruction_set.h"
 #include "kernels/micro_kernel.h"
+#include "kernels/strassen_input.h"
 
 // VPMADDUBSW multiplies unsigned by signed bytes and saturates the sum of each pair at 16 bits, so
 // matrix values get a bias of 2^(kBits - 1). A 16-bit lane takes bytes 0 and 1, or 2 and 3, of each
@@ -159,6 +162,25 @@ template <int kBits>
   }
 }
 
+[[CODEDLM_TARGET_AVX2]] Vector LoadHalf(const int8_t* lines, size_t line, size_t half) {
+  return _mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(lines + line * kLineSize) + half);
+}
+
+[[CODEDLM_TARGET_AVX2]] Vector ExtractBits(Vector bytes, int shift, uint8_t mask) {
+  if (shift > 0) bytes = _mm256_srli_epi16(bytes, shift);
+  // The most frequent mask stays in a register.
+  return bytes & (mask == 0x1f ? _mm256_set1_epi8(0x1f) : GetConstants().bytes[mask]);
+}
+
+[[CODEDLM_TARGET_AVX2]] Vector LoadFiveBitValues(const int8_t* lines, size_t word, size_t half) {
+  Vector values = {};
+  CODEDLM_UNROLL for (const BitField& field : kFiveBitFields) {
+    if (field.word != word) continue;
+    values |= ExtractBits(LoadHalf(lines, field.line, half), field.shift, field.mask);
+  }
+  return values;
+}
+
 template <int kBits, size_t kPanelCount, size_t kInputCount>
 struct Avx2Kernel {
   static_assert(kPanelCount == 1);
@@ -168,30 +190,16 @@ struct Avx2Kernel {
   // Up to 14 input rows at 8 bits. With more, the second prefetch costs more than it gains.
   static constexpr bool kIsMemoryBound = 4 * kInputCount <= size_t{7} * kBits;
 
-  [[CODEDLM_TARGET_AVX2]] static Vector LoadHalf(const Cursor& cursor, size_t line, size_t half) {
-    return _mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(cursor.GetLine(0, line)) + half);
-  }
-
-  [[CODEDLM_TARGET_AVX2]] static Vector ExtractBits(Vector bytes, int shift, uint8_t mask) {
-    if (shift > 0) bytes = _mm256_srli_epi16(bytes, shift);
-    // The most frequent mask stays in a register.
-    return bytes & (mask == 0x1f ? _mm256_set1_epi8(0x1f) : GetConstants().bytes[mask]);
-  }
-
   [[CODEDLM_TARGET_AVX2]] static Vector LoadBiasedValues(const Cursor& cursor, size_t word,
                                                          size_t half) {
-    if (kBits == 8) return LoadHalf(cursor, word, half) ^ _mm256_set1_epi8(-128);
+    const int8_t* const lines = cursor.GetLine(0, 0);
+    if (kBits == 8) return LoadHalf(lines, word, half) ^ _mm256_set1_epi8(-128);
     if (kBits == 4) {
       const Vector biased =
-          LoadHalf(cursor, word / 2, half) ^ _mm256_set1_epi8(static_cast<char>(0x88));
+          LoadHalf(lines, word / 2, half) ^ _mm256_set1_epi8(static_cast<char>(0x88));
       return ExtractBits(biased, word % 2 == 0 ? 0 : 4, 0x0f);
     }
-    Vector values = {};
-    CODEDLM_UNROLL for (const BitField& field : kFiveBitFields) {
-      if (field.word != word) continue;
-      values |= ExtractBits(LoadHalf(cursor, field.line, half), field.shift, field.mask);
-    }
-    return values;
+    return LoadFiveBitValues(lines, word, half);
   }
 
   // Returns the whole values, or with a `nibble` of 0 or 1 that nibble.
@@ -253,6 +261,145 @@ struct Avx2Kernel {
       }
     }
     StoreSums<kBits>(arguments, accumulators.sums);
+  }
+};
+
+// strassen_input.h has the formulas.
+template <size_t kPairCount>
+class StrassenKernel {
+ public:
+  [[CODEDLM_TARGET_AVX2, gnu::flatten]] static void Run(const StrassenGroup& group,
+                                                        const PanelPair& panels, int32_t* output,
+                                                        size_t output_stride) {
+    const size_t stride = panels.panel_stride;
+    const int8_t* lines = panels.lines;
+    const int8_t* rows = group.rows.steps;
+    const int8_t* partners = group.partners.steps;
+    const size_t partner_step_size = group.partners.row_count * kStepColumns;
+    const Vector last_mask = MakeLastMask(group.partners.row_count);
+    const StrassenGroup::InitialLanes* initial_lanes = group.initial_lanes.data();
+    const size_t block_count = std::reduce(group.run_lengths.begin(), group.run_lengths.end());
+    const size_t distance = std::min(kPrefetchBlocks, block_count) * kBlockSize;
+    const auto end_address = reinterpret_cast<uintptr_t>(lines) + block_count * kBlockSize;
+    uintptr_t prefetch_address = reinterpret_cast<uintptr_t>(lines) + distance;
+    Lanes lanes;
+    Sums sums = {};
+    for (const uint32_t run_length : group.run_lengths) {
+      StartRun(std::exchange(initial_lanes, initial_lanes + kPairCount), lanes);
+      for (uint32_t block = 0; block < run_length; ++block, lines += kBlockSize) {
+        if (prefetch_address == end_address) prefetch_address = panels.next_address;
+        CODEDLM_UNROLL for (size_t offset = 0; offset < kBlockSize; offset += kLineSize) {
+          PrefetchLine(reinterpret_cast<const void*>(prefetch_address + offset));
+          PrefetchLine(reinterpret_cast<const void*>(prefetch_address + offset + stride));
+        }
+        prefetch_address += kBlockSize;
+        Operands operands;
+        CombineInputs(rows, partners, partner_step_size, last_mask, operands);
+        rows += 2 * kPairCount * kStepColumns;
+        partners += 2 * partner_step_size;
+        std::array<StepValues, kStrassenProductCount> values;
+        CombineValues(lines, lines + stride, values);
+        _Pragma("GCC unroll 1") for (size_t product = 0; product < values.size(); ++product) {
+          AddProducts<false, false>(values[product],
+                                    reinterpret_cast<const int8_t*>(&operands[product]), last_mask,
+                                    lanes[product]);
+        }
+      }
+      EndRun(lanes, sums);
+    }
+    for (size_t row = 0; row < group.GetRowCount(); ++row) {
+      std::memcpy(output + row * output_stride, &sums[row], sizeof(sums[row]));
+    }
+  }
+
+ private:
+  static constexpr size_t kBlockSize = GetPanelSize(GetBlockColumns(5), 5);
+  // The inputs of more blocks would evict the prefetched lines from the L1 cache.
+  static constexpr size_t kPrefetchBlocks = 8;
+  static constexpr size_t kStepVectors = DivideRoundingUp(kPairCount, 2);
+
+  using Operands = std::array<std::array<Vector, kStepVectors>, kStrassenProductCount>;
+  using Lanes = std::array<Accumulators<kPairCount>, kStrassenProductCount>;
+  using Sums = std::array<std::array<Halves, 2>, 2 * kPairCount>;  // [input row][panel]
+
+  [[CODEDLM_TARGET_AVX2]] static void StartRun(const StrassenGroup::InitialLanes* initial_lanes,
+                                               Lanes& lanes) {
+    _Pragma("GCC unroll 1") for (size_t pair = 0; pair < kPairCount; ++pair) {
+      CODEDLM_UNROLL for (size_t product = 0; product < kStrassenProductCount; ++product) {
+        const Vector initial = _mm256_set1_epi32(static_cast<int>(initial_lanes[pair][product]));
+        lanes[product].lanes[pair] = {initial, initial};
+      }
+    }
+  }
+
+  // Selects the rows that exist in the last vector of a step.
+  [[CODEDLM_TARGET_AVX2]] static Vector MakeLastMask(size_t row_count) {
+    constexpr long long kFirst = 2 * (kStepVectors - 1);
+    return Vector{kFirst, kFirst, kFirst + 1, kFirst + 1} < static_cast<long long>(row_count);
+  }
+
+  [[CODEDLM_TARGET_AVX2]] static void CombineInputs(const int8_t* rows, const int8_t* partners,
+                                                    size_t partner_step_size, Vector last_mask,
+                                                    Operands& operands) {
+    CODEDLM_UNROLL for (size_t i = 0; i < kStepVectors; ++i) {
+      const Vector mask = i + 1 == kStepVectors ? last_mask : ~Vector{};
+      const Vector b11 = LoadHalf(rows, 0, i);
+      const Vector b21 = LoadHalf(rows + kPairCount * kStepColumns, 0, i);
+      const Vector b12 = LoadHalf(partners, 0, i) & mask;
+      const Vector b22 = LoadHalf(partners + partner_step_size, 0, i) & mask;
+      operands[0][i] = _mm256_add_epi8(b11, b22);
+      operands[1][i] = b11;
+      operands[2][i] = _mm256_sub_epi8(b12, b22);
+      operands[3][i] = _mm256_sub_epi8(b21, b11);
+      operands[4][i] = b22;
+      operands[5][i] = _mm256_add_epi8(b11, b12);
+      operands[6][i] = _mm256_add_epi8(b21, b22);
+    }
+  }
+
+  [[CODEDLM_TARGET_AVX2]] static void CombineValues(
+      const int8_t* top, const int8_t* bottom,
+      std::array<StepValues, kStrassenProductCount>& values) {
+    // For a 5-bit value, an exclusive or with this is a subtraction from it.
+    const Vector bias = _mm256_set1_epi8(kStrassenDifferenceBias);
+    CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
+      CODEDLM_UNROLL for (size_t word = 0; word < kStepWords; ++word) {
+        const Vector a11 = LoadFiveBitValues(top, word, half);
+        const Vector a12 = LoadFiveBitValues(top, word + kStepWords, half);
+        const Vector a21 = LoadFiveBitValues(bottom, word, half);
+        const Vector a22 = LoadFiveBitValues(bottom, word + kStepWords, half);
+        values[0][word][half] = _mm256_add_epi8(a11, a22);
+        values[1][word][half] = _mm256_add_epi8(a21, a22);
+        values[2][word][half] = a11;
+        values[3][word][half] = a22;
+        values[4][word][half] = _mm256_add_epi8(a11, a12);
+        values[5][word][half] = _mm256_add_epi8(a21, a11 ^ bias);
+        values[6][word][half] = _mm256_add_epi8(a12, a22 ^ bias);
+        asm volatile("" ::: "memory");  // Stops g++ from hoisting loads, which spills.
+      }
+    }
+  }
+
+  [[CODEDLM_TARGET_AVX2]] static void AddWidenedLanes(Vector lanes, Vector& sums) {
+    sums = _mm256_add_epi32(sums, _mm256_madd_epi16(lanes, _mm256_set1_epi16(1)));
+  }
+
+  [[CODEDLM_TARGET_AVX2]] static void EndRun(const Lanes& lanes, Sums& sums) {
+    using WrappingLanes [[gnu::vector_size(32)]] = uint16_t;
+    _Pragma("GCC unroll 1") for (size_t pair = 0; pair < kPairCount; ++pair) {
+      CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
+        WrappingLanes m[1 + kStrassenProductCount];
+        CODEDLM_UNROLL for (size_t product = 0; product < kStrassenProductCount; ++product) {
+          m[1 + product] = reinterpret_cast<WrappingLanes>(lanes[product].lanes[pair][half]);
+        }
+        auto& row = sums[pair];
+        auto& partner = sums[kPairCount + pair];
+        AddWidenedLanes(reinterpret_cast<Vector>(m[1] + m[4] - m[5] + m[7]), row[0][half]);
+        AddWidenedLanes(reinterpret_cast<Vector>(m[3] + m[5]), partner[0][half]);
+        AddWidenedLanes(reinterpret_cast<Vector>(m[2] + m[4]), row[1][half]);
+        AddWidenedLanes(reinterpret_cast<Vector>(m[1] - m[2] + m[3] + m[6]), partner[1][half]);
+      }
+    }
   }
 };
 
@@ -357,6 +504,16 @@ const MicroKernelSet& GetAvx2MicroKernels() {
   static constexpr MicroKernelSet kKernels =
       MakeMicroKernelSet<Avx2Kernel, 1, kMaxInputCount>(ClassifySteps);
   return kKernels;
+}
+
+void MultiplyStrassenGroup(const StrassenGroup& group, const PanelPair& panels, int32_t* output,
+                           size_t output_stride) {
+  constexpr size_t kMinCount = StrassenGroup::kMinPairCount;
+  static constexpr auto kKernels = []<size_t... kIndex>(std::index_sequence<kIndex...>) {
+    return std::array{&StrassenKernel<kMinCount + kIndex>::Run...};
+  }
+  (std::make_index_sequence<StrassenGroup::kMaxPairCount - kMinCount + 1>());
+  kKernels.at(group.rows.row_count - kMinCount)(group, panels, output, output_stride);
 }
 
 }  // namespace codedlm::kernels::internal

@@ -42,18 +42,19 @@ StepVector LoadPaddedStep(const int8_t* values, size_t column, size_t column_cou
 
 }  // namespace
 
-void PackedInput::Reset(size_t row_count, size_t column_count) {
+void PackedInput::Reset(size_t row_count, size_t column_count, size_t group_count_multiple) {
   kernels_ = &GetMicroKernels();
   column_count_ = column_count;
   padded_column_count_ = RoundUp(column_count, kMaxBlockColumns);
-  // A StepClassifier may read one more line.
+  // A StepClassifier or a Strassen kernel may read one more line.
   values_.resize(row_count * padded_column_count_ + kLineSize);
   std::fill_n(values_.end() - kLineSize, kLineSize, 0);
   sums_.resize(row_count);
   group_indices_.resize(row_count);
 
   // Groups of nearly equal size avoid a small last group, which would be bound by loads.
-  groups_.resize(DivideRoundingUp(row_count, kernels_->max_input_count));
+  groups_.resize(
+      RoundUp(DivideRoundingUp(row_count, kernels_->max_input_count), group_count_multiple));
   size_t first_row = 0;
   for (size_t index = 0; index < groups_.size(); ++index) {
     const size_t group_row_count = DivideRoundingUp(row_count - first_row, groups_.size() - index);
@@ -106,8 +107,13 @@ void PackedInput::StoreGroup(size_t group_index, std::span<const int8_t* const> 
   for (size_t row = 0; row < rows.size(); ++row) {
     sums_[group.first_row + row] = sums[row].GetTotal(step_count);
   }
+}
+
+void PackedInput::ClassifySteps(size_t group_index) {
   if (kernels_->classify_steps == nullptr) return;
-  kernels_->classify_steps(steps, rows.size(),
+  const Group group = groups_[group_index];
+  const size_t step_count = padded_column_count_ / kStepColumns;
+  kernels_->classify_steps(&values_[group.first_row * padded_column_count_], group.row_count,
                            std::span(step_flags_).subspan(group_index * step_count, step_count));
 }
 

@@ -48,16 +48,18 @@ class StepSum {
 // Internal to this module. Keeps its memory from one use to the next.
 class PackedInput {
  public:
-  // Sets the shape. Every row must then be stored.
-  void Reset(size_t row_count, size_t column_count);
+  // Sets the shape. Every row must then be stored. Earlier groups have up to one more row.
+  void Reset(size_t row_count, size_t column_count, size_t group_count_multiple = 1);
   // Thread-safe for distinct rows.
   void StoreRow(size_t row, const int8_t* values);
   // As StoreRow, from make_step(first column), which returns a StepVector padded with zeros.
   void GenerateRow(size_t row, const auto& make_step);
 
-  // Stores the rows of one group, given all `rows`. Faster than StoreRow for long rows, and lets
-  // some kernels skip work in steps with small values. Thread-safe for distinct groups.
+  // Stores the rows of one group, given all `rows`. Faster than StoreRow for long rows.
+  // Thread-safe for distinct groups, as is ClassifySteps.
   void StoreGroup(size_t group_index, std::span<const int8_t* const> rows);
+  // Optional, after StoreGroup. Lets some kernels skip work in steps with small values.
+  void ClassifySteps(size_t group_index);
 
   size_t GetGroupCount() const { return groups_.size(); }
   size_t GetRowCount() const { return sums_.size(); }
