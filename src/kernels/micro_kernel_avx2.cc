@@ -173,6 +173,13 @@ template <int kBits>
 }
 
 [[CODEDLM_TARGET_AVX2]] Vector LoadFiveBitValues(const int8_t* lines, size_t word, size_t half) {
+  // An average both shifts and joins bits, which saves two instructions for this word's 3 fields.
+  if (word == 7) {
+    const Vector bit = _mm256_set1_epi8(0x20);
+    const Vector low = _mm256_srli_epi16(LoadHalf(lines, 4, half) & _mm256_set1_epi8(-0x20), 3);
+    return _mm256_avg_epu8(_mm256_avg_epu8(low, LoadHalf(lines, 1, half) & bit),
+                           LoadHalf(lines, 3, half) & bit);
+  }
   Vector values = {};
   CODEDLM_UNROLL for (const BitField& field : kFiveBitFields) {
     if (field.word != word) continue;
