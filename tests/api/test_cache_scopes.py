@@ -33,7 +33,7 @@ def test_users_share_only_the_operators_prefixes(launch_station):
         ("/v1/chat/completions", chat, len(SYSTEM_PROMPT)),
     ]:
         count_cached_tokens(alice, path, **body)
-        assert shared_count // 64 * 64 <= count_cached_tokens(bob, path, **body) < shared_count + 32
+        assert shared_count <= count_cached_tokens(bob, path, **body) < shared_count + 32
         assert count_cached_tokens(alice, path, **body) > shared_count + len(PRIVATE_TEXT) - 64
 
 

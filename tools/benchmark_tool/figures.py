@@ -69,7 +69,7 @@ def format_intervals(history: RunHistory) -> str:
 
 
 def count_necessary_prompt_tokens(document: JsonObject) -> int:
-    """Returns the prompt tokens of `peak` that a station computes if it computes no block twice."""
+    """Returns the prompt tokens of `peak` that a station computes if it reuses all that it can."""
     token_count = 0
     cached_prefixes = set()
     for request in document["requests"]:
@@ -80,7 +80,10 @@ def count_necessary_prompt_tokens(document: JsonObject) -> int:
         prefix = document["prefixes"][request["prefix"]]
         cache_key = (request["prefix"], None if prefix["is_shared"] else request["user"])
         is_cached = cache_key in cached_prefixes
-        token_count += prefix["tokens"] % BLOCK_TOKEN_COUNT if is_cached else prefix["tokens"]
+        if not is_cached:
+            token_count += prefix["tokens"]
+        elif not prefix["is_shared"]:
+            token_count += prefix["tokens"] % BLOCK_TOKEN_COUNT
         cached_prefixes.add(cache_key)
     return token_count
 

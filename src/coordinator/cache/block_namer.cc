@@ -47,6 +47,16 @@ const Digest& BlockNamer::SelectScopeKey(const ScopeKey& scope_key,
   return is_shared ? shared_key_ : scope_key.key;
 }
 
+uint32_t BlockNamer::CountSharedPrefixTokens(std::span<const TokenId> tokens) const {
+  size_t max_count = 0;
+  for (const std::vector<TokenId>& prefix : shared_prefixes_) {
+    const size_t count = std::ranges::mismatch(prefix, tokens).in1 - prefix.begin();
+    if (count == prefix.size() || count >= model::kBlockPositions)
+      max_count = std::max(max_count, count);
+  }
+  return max_count;
+}
+
 Digest BlockNamer::ComputeBlockName(const Digest& scope_key, const Digest& parent,
                                     std::span<const TokenId> tokens) {
   return Hasher().AddBytes(scope_key).AddBytes(parent).AddBytes(ViewBytes(tokens)).FinishDigest();

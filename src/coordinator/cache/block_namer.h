@@ -35,6 +35,9 @@ class BlockNamer {
   ScopeKey ComputeScopeKey(std::string_view name) const;
   // Returns the scope's own key, or the key of all users if they share all of `tokens`.
   const Digest& SelectScopeKey(const ScopeKey& scope_key, std::span<const TokenId> tokens) const;
+  // Returns how many leading `tokens` match a shared prefix. A partial match of less than one block
+  // counts as 0, because unrelated prompts can start with the same few tokens.
+  uint32_t CountSharedPrefixTokens(std::span<const TokenId> tokens) const;
   // Returns the name of the block of `tokens` after `parent`, which is all zeros for a first block.
   static Digest ComputeBlockName(const Digest& scope_key, const Digest& parent,
                                  std::span<const TokenId> tokens);

@@ -33,6 +33,8 @@ CachedSequence::CachedSequence(BlockCache& cache, const std::vector<TokenId>& to
       scope_key_(cache.GetNamer().ComputeScopeKey(scope)) {
   CODEDLM_CHECK(!tokens.empty());
   cache.GetNamer().ExtendNames(scope_key_, tokens, names_);
+  shared_prefix_length_ =
+      std::min<uint32_t>(cache.GetNamer().CountSharedPrefixTokens(tokens), tokens.size() - 1);
 }
 
 void CachedSequence::AppendToken(TokenId token) {
@@ -296,14 +298,23 @@ void CachedSequence::AttachRemoteSealedBlocks() {
   TruncateBlocks(blocks_.size());
 }
 
-Digest CachedSequence::ComputeOpenKey(const Digest& scope_key) const {
+Digest CachedSequence::ComputeOpenKey(const Digest& scope_key, size_t block_index) const {
   return BlockNamer::ComputeBlockName(scope_key,
-                                      blocks_.empty() ? Digest{} : names_[blocks_.size() - 1], {});
+                                      block_index == 0 ? Digest{} : names_[block_index - 1], {});
 }
 
 Digest CachedSequence::GetTailKey(uint32_t end) const {
   return ComputeOpenKey(
-      cache_.GetNamer().SelectScopeKey(scope_key_, std::span(*tokens_).first(end)));
+      cache_.GetNamer().SelectScopeKey(scope_key_, std::span(*tokens_).first(end)),
+      end / model::kBlockPositions);
+}
+
+bool CachedSequence::NeedsSamePrefixTail(const CachedSequence& other, uint32_t min_count) const {
+  const uint32_t end = std::min(shared_prefix_length_, other.shared_prefix_length_);
+  return GetOpenCount() == 0 && other.computed_count_ == computed_count_ &&
+         end >= computed_count_ + min_count && end < computed_count_ + model::kBlockPositions &&
+         std::ranges::equal(std::span(*tokens_).first(computed_count_ + min_count),
+                            std::span(*other.tokens_).first(computed_count_ + min_count));
 }
 
 size_t CachedSequence::CountReusablePositions(const PartialBlock& block) const {

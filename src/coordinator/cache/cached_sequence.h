@@ -112,9 +112,15 @@ class CachedSequence {
   const model::KvLayout& GetLayout() const { return cache_.GetLayout(); }
 
   // Identifies the scope and the sealed blocks that the open block follows.
-  Digest GetOpenKey() const { return ComputeOpenKey(scope_key_.key); }
-  // As GetOpenKey, but the same for all users if the positions before `end` are in a shared prefix.
+  Digest GetOpenKey() const { return ComputeOpenKey(scope_key_.key, blocks_.size()); }
+  // As GetOpenKey for the block that has position `end`, but the same for all users if the
+  // positions before `end` are in a shared prefix.
   Digest GetTailKey(uint32_t end) const;
+  // Of the initial tokens except the last one. See BlockNamer::CountSharedPrefixTokens.
+  uint32_t GetSharedPrefixLength() const { return shared_prefix_length_; }
+  // Returns whether both sequences continue with the same `min_count` or more positions of a shared
+  // prefix's tail, and neither has an open block.
+  bool NeedsSamePrefixTail(const CachedSequence& other, uint32_t min_count) const;
   uint32_t GetOpenCount() const { return computed_count_ % model::kBlockPositions; }
   // The open block exists if GetOpenCount() is positive.
   const OpenBlock& GetOpenBlock() const { return open_blocks_.front(); }
@@ -125,7 +131,7 @@ class CachedSequence {
   void AdoptOpenBlock(PartialBlock block);
 
  private:
-  Digest ComputeOpenKey(const Digest& scope_key) const;
+  Digest ComputeOpenKey(const Digest& scope_key, size_t block_index) const;
   // Returns whether the tokens were intact, and repairs them.
   bool VerifyTokens();
   void RepairBlocks();
@@ -143,6 +149,7 @@ class CachedSequence {
   std::shared_ptr<std::vector<TokenId>> tokens_;
   std::shared_ptr<RedundantCopies<std::vector<TokenId>>> token_copies_;
   ScopeKey scope_key_;
+  uint32_t shared_prefix_length_ = 0;
   std::vector<Digest> names_;  // Of every full block of tokens, computed or not.
   std::deque<CacheBlock> private_blocks_;
   std::vector<BlockPin> blocks_;

@@ -18,12 +18,23 @@ TailStore::TailStore(BlockCache& cache, CoordinatorLinks& peers) : cache_(cache)
 }
 
 void TailStore::AddTail(const CachedSequence& sequence) {
-  const uint32_t count = sequence.GetOpenCount();
+  PublishTail(sequence, sequence.GetComputedCount());
+}
+
+void TailStore::AddPrefixTail(const CachedSequence& sequence, uint32_t row_count) {
+  const uint32_t begin = sequence.GetComputedCount();
+  const uint32_t end = sequence.GetSharedPrefixLength();
+  if (begin < end && end <= begin + row_count && HasRoom()) PublishTail(sequence, end);
+}
+
+void TailStore::PublishTail(const CachedSequence& sequence, uint32_t end) {
+  const uint32_t count = end % model::kBlockPositions;
   if (count == 0) return;
-  const std::span tokens =
-      std::span(sequence.GetTokens()).first(sequence.GetComputedCount()).last(count);
-  PartialBlock tail(sequence.GetTailKey(sequence.GetComputedCount()), tokens,
-                    sequence.GetOpenBlock(), sequence.GetProvenance());
+  const std::span tokens = std::span(sequence.GetTokens()).first(end).last(count);
+  OpenBlock block =
+      sequence.GetOpenBlocks()[end / model::kBlockPositions - sequence.GetBlocks().size()];
+  block.SetSealedLayout(cache_.GetLayout());
+  PartialBlock tail(sequence.GetTailKey(end), tokens, std::move(block), sequence.GetProvenance());
 
   proto::CacheExchangeMessage message;
   protocol::AppendBlockName(*message.mutable_tail()->mutable_key(), tail.GetKey());
@@ -62,7 +73,7 @@ void TailStore::RestoreTail(CachedSequence& sequence) {
 
 void TailStore::HandleTick() {
   std::erase_if(tails_, [&](const auto& tail) { return cache_.IsRevoked(tail.GetProvenance()); });
-  if (!tails_.empty() && cache_.CountFreeResidentBlocks() == 0) tails_.pop_back();
+  if (!tails_.empty() && !HasRoom()) tails_.pop_back();
 }
 
 void TailStore::OnCoordinatorMessage(uint32_t /*peer*/, const proto::CacheExchangeMessage& message,
@@ -84,7 +95,7 @@ void TailStore::InsertTail(PartialBlock tail) {
            other.CountMatches(tail.GetTokens()) == other.GetTokens().size();
   });
   tails_.push_front(std::move(tail));
-  if (tails_.size() > kMaxTailCount || cache_.CountFreeResidentBlocks() == 0) tails_.pop_back();
+  if (tails_.size() > kMaxTailCount || !HasRoom()) tails_.pop_back();
 }
 
 }  // namespace codedlm::coordinator

@@ -191,6 +191,7 @@ void Engine::StartPasses() {
     snapshot.sessions[index].is_runnable = is_runnable[index];
   PassPlan plan = PlanPasses(snapshot);
   sessions_.ShareRows(plan);
+  if (prompts_.IsIdle()) sessions_.DeferDuplicateTails(plan);
   if (plan.restarts_answer_passes) {
     for (AnswerPipeline& answers : answers_) answers.pipeline.AbandonPass();
     return RequestPass();
@@ -326,7 +327,7 @@ void Engine::EndPass(std::vector<SessionChunk> chunks) {
     Session& session = *chunks[i].session;
     if (session.is_stopped || chunks[i].row_count == 0) continue;
     CountChunk(session, chunks[i].row_count);
-    session.sequence->CommitChunk(chunks[i].row_count);
+    sessions_.CommitChunk(session, chunks[i].row_count);
     if (session.sequence->GetPendingCount() > 0) continue;
     if (session.job.request_id == kSystemPromptRequestId) {
       sessions_.FinishSession(session);

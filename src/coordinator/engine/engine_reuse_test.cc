@@ -51,6 +51,45 @@ TEST_F(EngineReuseTest, TailIsInvisibleToOtherUsersEvenAfterASharedPrefix) {
   EXPECT_EQ(AskQuestion(0, "ben", history), system_prompt_.size());
 }
 
+TEST_F(EngineReuseTest, TailOfASharedPrefixIsReusedByOtherUsersOnAnyOwner) {
+  // The first prompt of the second prefix completes the block that has the tail.
+  shared_prefixes_ = {MakePrompt(1, 150), MakePrompt(2, 190), MakePrompt(3, 20)};
+  StartStation();
+  for (const std::vector<TokenId>& prefix : shared_prefixes_) {
+    std::vector<TokenId> history = prefix;
+    EXPECT_EQ(AskQuestion(0, "ana", history), 0);
+    for (uint32_t owner = 0; owner < kEngineCount; ++owner) {
+      history = prefix;
+      EXPECT_EQ(AskQuestion(owner, fmt::format("user{}", owner), history), prefix.size());
+    }
+  }
+}
+
+TEST_F(EngineReuseTest, PartialMatchOfASharedPrefixIsReusedOnlyFromOneBlockOn) {
+  shared_prefixes_ = {MakePrompt(1, 150)};
+  StartStation();
+  for (const auto& [match_count, expected_count] : {std::pair(63, 0), std::pair(100, 100)}) {
+    std::vector<TokenId> history = MakePrompt(1, match_count);
+    AskQuestion(0, fmt::format("ana{}", match_count), history);
+    EXPECT_EQ(AskQuestion(1, fmt::format("ben{}", match_count), history), expected_count);
+  }
+}
+
+TEST_F(EngineReuseTest, SimultaneousPromptsComputeTheTailOfASharedPrefixOnce) {
+  shared_prefixes_ = {MakePrompt(1, 150)};
+  StartStation();
+  std::vector<TokenId> history = MakePrompt(1, 2 * model::kBlockPositions);
+  AskQuestion(0, "ana", history);
+  const uint64_t initial_count = SumCounter(&GeneratorCounters::prefilled_tokens);
+  for (uint32_t index = 0; index < 4; ++index) {
+    std::vector<TokenId> prompt = shared_prefixes_.front();
+    std::ranges::copy(MakePrompt(10 + index, 5), std::back_inserter(prompt));
+    StartJob(0, fmt::format("simultaneous{}", index), prompt, 2, fmt::format("user{}", index));
+  }
+  ExpectReferenceAnswers();
+  EXPECT_EQ(SumCounter(&GeneratorCounters::prefilled_tokens) - initial_count, 22 + 4 * 5);
+}
+
 TEST_F(EngineReuseTest, DamagedTailIsComputedAgain) {
   StartStation();
   std::vector<TokenId> history;

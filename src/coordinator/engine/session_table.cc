@@ -14,6 +14,8 @@ namespace {
 constexpr uint32_t kAwaitedTicks = ConvertToTicks(std::chrono::milliseconds(500));
 // A prompt waits this long for the next of its blocks to become resident.
 constexpr uint64_t kResidencyTimeoutTicks = ConvertToTicks(std::chrono::seconds(2));
+// A shorter tail of a shared prefix costs less to compute again than one more pass.
+constexpr uint32_t kMinAwaitedTailRowCount = 8;
 
 }  // namespace
 
@@ -76,6 +78,11 @@ void SessionTable::RemoveSession(const std::string& request_id) {
   session->is_stopped = true;
   for (SessionList* sessions : {&admitted_, &paused_, &deferred_}) std::erase(*sessions, session);
   std::erase(waiting_, session);
+}
+
+void SessionTable::CommitChunk(Session& session, uint32_t row_count) {
+  tails_.AddPrefixTail(*session.sequence, row_count);
+  session.sequence->CommitChunk(row_count);
 }
 
 void SessionTable::FinishSession(const Session& session) {
@@ -200,6 +207,21 @@ std::vector<SessionSnapshot> SessionTable::MakeSnapshots() const {
          .has_had_prompt_pass = session->has_had_prompt_pass});
   }
   return snapshots;
+}
+
+void SessionTable::DeferDuplicateTails(PassPlan& plan) const {
+  if (!tails_.HasRoom()) return;
+  std::vector<size_t> prompts;
+  for (const size_t index : plan.prompts) {
+    const Session& session = *admitted_[index];
+    const auto needs_same_tail = [&](size_t earlier_index) {
+      return session.sequence->NeedsSamePrefixTail(*admitted_[earlier_index]->sequence,
+                                                   kMinAwaitedTailRowCount);
+    };
+    if (session.CountAnswerTokens() > 0 || std::ranges::none_of(prompts, needs_same_tail))
+      prompts.push_back(index);
+  }
+  plan.prompts = std::move(prompts);
 }
 
 proto::CoordinatorLoad SessionTable::GetLoad() const {

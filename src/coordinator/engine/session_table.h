@@ -36,6 +36,8 @@ class SessionTable {
   bool HasRoomFor(const InferenceJob& job) const;
   // A pass that includes the session keeps it alive, marked as stopped.
   void RemoveJob(const std::string& request_id);
+  // Commits a verified chunk of `session`. Keeps the tail of a shared prefix that it completes.
+  void CommitChunk(Session& session, uint32_t row_count);
   // As RemoveJob, for a session that has its last token. Keeps its tail for a follow-up.
   void FinishSession(const Session& session);
   void SetStandby(const std::string& request_id, std::optional<uint32_t> standby);
@@ -58,6 +60,9 @@ class SessionTable {
   std::vector<SessionSnapshot> MakeSnapshots() const;
   // Applies LimitUserShares to a plan for those snapshots.
   void ShareRows(PassPlan& plan) const;
+  // Removes each prompt from `plan` that can copy the tail of its shared prefix from an earlier one
+  // after the pass.
+  void DeferDuplicateTails(PassPlan& plan) const;
   bool IsBackgroundPaused() const { return is_background_paused_; }
   const SessionList& GetAdmittedSessions() const { return admitted_; }
   std::vector<const CachedSequence*> ListSequences() const;
