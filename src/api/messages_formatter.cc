@@ -97,15 +97,18 @@ class MessagesFormatter final : public DialectFormatter {
   }
 
   Json FormatEnvelope(const coordinator::RequestRecord& record) const {
-    return {{"id", record.id},
-            {"type", "message"},
-            {"role", "assistant"},
-            {"model", model_.name},
-            {"content", Json::array()},
-            {"stop_reason", nullptr},
-            {"stop_sequence", nullptr},
-            {"usage", FormatUsage(record, 0, 0)},
-            {"seed", record.spec.parameters.sampling.seed}};
+    Json message = {{"id", record.id},
+                    {"type", "message"},
+                    {"role", "assistant"},
+                    {"model", model_.name},
+                    {"content", Json::array()},
+                    {"stop_reason", nullptr},
+                    {"stop_sequence", nullptr},
+                    {"usage", FormatUsage(record, 0, 0)},
+                    {"seed", record.spec.parameters.sampling.seed}};
+    // Anthropic's `usage.service_tier` has no such value.
+    if (record.spec.is_background) message["service_tier"] = "flex";
+    return message;
   }
 
   Json FormatStop(const coordinator::RequestRecord& record) const {

@@ -128,6 +128,8 @@ def test_anthropic_sdk():
     whole = messages.create(messages=make_turns("Frost?"), **options)
     anthropic.types.Message.model_validate(whole.to_dict())
     assert (whole.content[0].text, whole.stop_reason) == (TEXT, "end_turn")
+    flex = messages.create(messages=make_turns("Frost?"), service_tier="flex", **options)
+    assert flex.to_dict().get("service_tier") == "flex"
     count = messages.count_tokens(model="any", messages=make_turns("Frost?")).input_tokens
     assert count == whole.usage.input_tokens + whole.usage.cache_read_input_tokens
     long_turns = make_turns("x" * 9000 + "Frost?")  # It exceeds the context.
