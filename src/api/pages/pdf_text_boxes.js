@@ -33,11 +33,11 @@ function findInterruptedProse(box, others) {
   while (continuesSentence(others[last], others[last + 1])) ++last;
   const prose = others.slice(first, last + 1);
   if (!prose.some((fragment, index) => continuesSentence(fragment, prose[index + 1]))) return undefined;
-  // A wide space in a justified line also leaves a fragment within its paragraph.
-  const continuesLine = Math.abs(neighbors[0].baseline - box[0].baseline) < 1 && neighbors[0].order < box[0].order && !(others[indexes[0] + 1]?.order < box[0].order);
-  const flowsAround = !continuesLine && bounds.top > prose[0].top - prose[0].size && prose.some((fragment) => overlapsHorizontally(fragment, bounds));
   const isOnRight = neighbors[0].left < bounds.left;
   const [earlier, later] = isOnRight ? [neighbors.at(-1), box[0]] : [box.at(-1), neighbors[0]];
+  // A wide space in a justified line also leaves a fragment within its paragraph.
+  const isOneLine = Math.abs(earlier.baseline - later.baseline) < 1 && earlier.order < later.order && !others.some(({order}) => order > earlier.order && order < later.order);
+  const flowsAround = !isOneLine && bounds.top > prose[0].top - prose[0].size && prose.some((fragment) => overlapsHorizontally(fragment, bounds));
   // Between two cells of a row, the content has only their own lines.
   const isOutOfOrder = earlier.order > later.order || others.some((other) => other.order > earlier.order && other.order < later.order && overlapsHorizontally(other, bounds));
   return flowsAround || (isOutOfOrder && box.length > 1) ? prose.at(-1) : undefined;
