@@ -53,10 +53,6 @@ class StationUpdate {
     if (options_.replaces_api_key) CODEDLM_RETURN_IF_ERROR(PrepareKeyFile());
     CODEDLM_ASSIGN_OR_RETURN(reply_, FetchSpec(directory_));
     if (reply_ && !reply_->has_store) reply_.reset();
-    if (reply_ && reply_->body.at("is_upgraded") == false) {
-      return MakeError(StatusCode::kUnavailable,
-                       "a coordinator may still have version 0.4.0; finish the upgrade first");
-    }
     CODEDLM_ASSIGN_OR_RETURN(record_, reply_ ? reply_->record : DiscoverRecord());
     CODEDLM_ASSIGN_OR_RETURN(previous_spec_, station::ParseSpecText(record_.content.station_toml));
     CODEDLM_ASSIGN_OR_RETURN(content_, directory_.ReadEditedContent());

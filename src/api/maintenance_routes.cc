@@ -56,7 +56,6 @@ Json FormatMaintenance(const ApiContext& context) {
           {"unreplicated_models", context.options.model_changer->CountUnreplicatedModels()},
           {"is_switching_model", record.is_switching_model},
           {"former_model_requests", former_request_count},
-          {"former_mask_requests", status.legacy_mask_request_count},
           {"held_request_ids", status.held_request_ids},
           {"is_station_drained", record.is_drained},
           {"is_upgrade_drain", record.is_drained && record.is_upgrade_drain},
@@ -102,8 +101,7 @@ Status StartInstallation(const ApiContext& context, const RouteCall& call) {
     return MakeError(StatusCode::kInvalidArgument, "the station cannot run this model: {}",
                      status.GetMessage());
   }
-  RunCommand(context.log, call, "model",
-             coordinator::MakeModelInstallation(digest, config->arithmetic_version),
+  RunCommand(context.log, call, "model", coordinator::MakeModelInstallation(digest),
              MakeMaintenanceReply(context, call));
   return {};
 }

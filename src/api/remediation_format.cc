@@ -80,8 +80,7 @@ Json FormatRemediation(const ApiOptions& options, const AdmissionPolicy& policy,
   const auto count = static_cast<int32_t>(status.maintenance.GetDataShardCount(
       options.config.device_count, options.config.data_shard_count));
   const coordinator::SharedModel model = options.models->GetCurrentModel();
-  const bool can_reencode = model && model->code_limits.min_data_shard_count > 0 &&
-                            status.cluster_version >= coordinator::kClusterVersion5;
+  const bool can_reencode = model && model->code_limits.min_data_shard_count > 0;
   const int32_t min_count =
       can_reencode ? static_cast<int32_t>(model->code_limits.min_data_shard_count) : count;
   return {{"configured_k", options.config.data_shard_count},

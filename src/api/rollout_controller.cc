@@ -305,7 +305,7 @@ Json RolloutController::DescribeSpec() {
   view.status = FormatOwnStatus();
   body["awaited"] = FormatOptionalText(DescribeAwaited(record, view, spec_.IsStored()));
   admin::MarkStalledBoards(record, view.boards);
-  body["is_upgraded"] = log_.GetClusterVersion() >= coordinator::kClusterVersion5;
+  body["is_upgraded"] = true;  // `codedlm station update` of release 0.5.0 requires it.
   body["is_station_drained"] = view.is_station_drained;
   body["nodes"] = Json::array();
   for (const station::NodeName& name : GetParsedSpec().ListNodes()) {

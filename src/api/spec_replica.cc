@@ -192,8 +192,7 @@ void SpecReplica::RunTick() {
   if (node != log_.GetNodeRecord({true, config_.id})) {
     is_writing_ = true;
     log_.UpdateNodeRecord({true, config_.id}, report, on_done);
-  } else if (!IsStored() && log_.GetClusterVersion() >= coordinator::kClusterVersion5 &&
-             !local_record_.content.station_toml.empty() &&
+  } else if (!IsStored() && !local_record_.content.station_toml.empty() &&
              (stored_record_ || local_record_.generation > 1 || IsSharedByMostVoters())) {
     is_writing_ = true;
     log_.UpdateSpec(ConvertUpdate([](const station::SpecRecord& record) { return record; }),

@@ -1,7 +1,5 @@
 #include "batch/batch_mutations.h"
 
-#include "coordinator/control/state/migrations.h"
-
 namespace codedlm::batch {
 namespace {
 
@@ -22,7 +20,6 @@ Mutation MakeMutation(const std::string& subject,
                       std::function<Status(const StationState&, store::Transaction&)> plan) {
   const auto plan_step = [=](const StationState& state,
                              store::Transaction& transaction) -> std::optional<Status> {
-    CODEDLM_RETURN_IF_ERROR(RequireClusterVersion(state, coordinator::kClusterVersion5));
     store::Transaction step{.conditions = {state.GetBatchValues().MakeCondition(subject)}};
     const Status status = plan(state, step);
     if (!status.IsOk() || step.GetWriteCount() == 0) return status;

@@ -17,14 +17,14 @@ namespace codedlm::sampling {
 // request log, peer stations, the engine and the reference all hold this one type.
 struct InferenceParameters {
   static constexpr uint32_t kMaxTopLogprobCount = 20;
-  // Releases 0.2.0, 0.3.0 and 0.4.0 apply token masks of the versions 1, 2 and 3, and give a masked
-  // job only to a node that reports the job's version. This one stands for no masks.
+  // Releases 0.2.0, 0.3.0 and 0.4.0 apply token masks of the versions 1, 2 and 3. This one stands
+  // for no masks.
   static constexpr uint32_t kMaskVersion = 4;
 
   // Whether version 0.4.0 or earlier accepted the request with a grammar. This program delivers
   // such an answer, but cannot generate a token of it.
   bool IsMasked() const { return !grammar.empty(); }
-  // Whether the answer is validated at its end. Version 0.4.0 cannot decode such parameters.
+  // Whether the answer is validated at its end.
   bool IsValidated() const { return !answer_format.empty(); }
   answer::StopOptions GetStopOptions() const {
     return {stop_token_ids, stop_strings, spells_special_tokens, reasoning_start,

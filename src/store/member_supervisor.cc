@@ -54,7 +54,6 @@ MemberSupervisor::MemberSupervisor(const MemberContext& context, EtcdProcess& pr
       trust_(context, witnesses),
       marker_file_(context),
       timer_(loop_, kSupervisionInterval, [this] { RunTick(); }) {
-  state_.set_supports_epoch_votes(true);
   state_.set_etcd_minor_version(options_.minor_version);
   state_.set_is_unverified(true);
   state_.set_incarnation_id(GenerateToken());

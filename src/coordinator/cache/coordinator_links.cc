@@ -94,7 +94,6 @@ bool CoordinatorLinks::IsResponsive(uint32_t peer) const {
 
 bool CoordinatorLinks::HasBacklog(uint32_t peer) const {
   const proto::CoordinatorLoad& load = peers_[peer].load;
-  if (IsHeard(peer) && load.tick() == 0) return false;  // Release 0.4.0 acknowledges nothing.
   return std::ranges::none_of(load.relayed_loads(), [this](const proto::RelayedLoad& relayed) {
     return relayed.coordinator_id() == own_id_ && relayed.tick() + kBacklogTicks > tick_;
   });

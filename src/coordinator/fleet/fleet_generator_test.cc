@@ -550,18 +550,10 @@ TEST_F(FleetGeneratorTest, HostLeavesAnAnswerFormatToItsEngineAndDeclinesAMasked
   EXPECT_EQ(CountEngineJobs()[0], 1);
 }
 
-TEST_F(FleetGeneratorTest, JobOfAnotherMaskVersionBlocksNoPeer) {
+TEST_F(FleetGeneratorTest, JobWithAnAnswerFormatIsDelegated) {
   PauseEngine(0);
   scheduler_.RunFor(seconds(2));
-  InferenceJob job{"constrained", {1}, 1, {.max_token_count = 999}};
-  job.parameters.grammar = R"({"json":{}})";
-  --job.parameters.mask_version;
-  stations_[0]->fleet.StartJob(job);
-  scheduler_.RunFor(seconds(1));
-  for (uint32_t index = 1; index < kStationCount; ++index) {
-    EXPECT_EQ(GetStatus(0).peer_stations[index].state, PeerStationState::kReady);
-  }
-  job.parameters = {.max_token_count = 999, .answer_format = "{}"};
+  InferenceJob job{"constrained", {1}, 1, {.max_token_count = 999, .answer_format = "{}"}};
   job.parameters.top_logprob_count = 0;
   stations_[0]->fleet.StartJob(job);
   scheduler_.RunFor(seconds(1));

@@ -69,7 +69,6 @@ PlacementTarget FleetGenerator::DescribeTarget(std::optional<uint32_t> peer_inde
           .max_total_token_count = offer.max_total_token_count(),
           .prompts = &peers_[*peer_index].prompts,
           .free_block_count = CountFreePeerBlocks(*peer_index),
-          .mask_version = offer.mask_version(),
           .job_count = CountStationJobs(peer_index),
           .station_name = options_.peer_names[*peer_index],
           .shared_prefix_names = {offer.shared_prefix_names().begin(),

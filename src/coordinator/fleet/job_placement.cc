@@ -198,11 +198,8 @@ void SharedPrefixes::AddPrompt(const BlockNamer& namer, std::span<const TokenId>
 }
 
 bool PlacementTarget::CanRun(const InferenceJob& job) const {
-  const sampling::InferenceParameters& parameters = job.parameters;
   return free_job_count > 0 && !Pauses(job) && CountJobBlocks(job) <= free_block_count &&
-         job.GetMaxTotalTokenCount() <= max_total_token_count &&
-         ((!parameters.IsMasked() && !parameters.IsValidated()) || !mask_version ||
-          parameters.mask_version == *mask_version);
+         job.GetMaxTotalTokenCount() <= max_total_token_count;
 }
 
 double PlacementTarget::EstimateTime(uint64_t token_count, uint32_t answer_token_count) const {

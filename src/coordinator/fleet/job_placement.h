@@ -55,8 +55,6 @@ struct PlacementTarget {
   uint32_t max_total_token_count = 0;
   const PromptHistory* prompts = nullptr;
   uint32_t free_block_count = UINT32_MAX;
-  // If set, it runs no masked or validated job of another version.
-  std::optional<uint32_t> mask_version;
   uint64_t job_count = 0;  // That its station already runs.
   double slowness = 1;     // See ComputeSlowness.
   std::string station_name;

@@ -48,15 +48,6 @@ TEST_F(JobPlacementTest, NoTargetComputesTwoLongPrefixes) {
   EXPECT_THAT(PlanJobs(), AnyOf(ElementsAre(0, 0, 1, 1, 0, 1), ElementsAre(1, 1, 0, 0, 1, 0)));
 }
 
-TEST_F(JobPlacementTest, ValidatedJobGoesToNoPeerOfVersion040) {
-  AddTargets(2);
-  targets_[0].mask_version = 3;
-  targets_[1].mask_version = sampling::InferenceParameters::kMaskVersion;
-  AddJobs(4, 1, 16);
-  for (InferenceJob& job : jobs_) job.parameters.answer_format = "{}";
-  EXPECT_THAT(CountJobsByTarget(), ElementsAre(0, 4));
-}
-
 TEST_F(JobPlacementTest, OnePrefixIsComputedAgainOnIdleTargets) {
   AddTargets(3);
   AddJobs(9, 1, 1024);

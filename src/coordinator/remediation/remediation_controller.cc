@@ -35,7 +35,7 @@ void RemediationController::RunTick() {
   log_.SetRecoveryExpected(false);
   const uint32_t engine_count = options_.get_engine_data_shard_count();
   const bool is_engine_new = std::exchange(previous_engine_count_, engine_count) != engine_count;
-  if (!log_.CheckStoreAccess().IsOk() || log_.GetClusterVersion() < kClusterVersion5) return;
+  if (!log_.CheckStoreAccess().IsOk()) return;
   view_.status = log_.GetStationStatus();
   if (!HearsMostVoters(view_.status)) return;
   view_.limits = options_.get_code_limits();

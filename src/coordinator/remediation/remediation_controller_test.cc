@@ -13,7 +13,8 @@ using namespace std::chrono_literals;
 
 class RemediationControllerTest : public UpgradeFixture {
  protected:
-  void StartControllers(const std::vector<uint32_t>& ids = {0, 1, 2}) {
+  void StartControllers() {
+    const std::vector<uint32_t> ids = {0, 1, 2};
     options_.refusal_timeout = 20s;
     UpgradeCoordinators(ids);
     for (const uint32_t id : ids) StartController(id);
@@ -181,17 +182,6 @@ TEST_F(RemediationControllerTest, CoordinatorThatWakesWithOutdatedReportsRaisesN
   loops_[2].ResumeTasks();
   RunFor(10);
   EXPECT_EQ(GetRecord().code_changes.size(), 1);
-}
-
-TEST_F(RemediationControllerTest, WaitsForClusterVersion5) {
-  StartControllers({0, 1});
-  KillDevices(2);
-  RunFor(60);
-  EXPECT_THAT(GetRecord().code_changes, ::testing::IsEmpty());
-  EXPECT_FALSE(Commit(MakeSpareUpdate({"serial", "key"})).IsOk());
-  StartControllers({2});
-  KillDevices(2);
-  EXPECT_TRUE(RunUntil([&] { return GetRecord().is_reencoding; }));
 }
 
 TEST_F(RemediationControllerTest, OneSpareTakesOverOneSlot) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "coordinator/control/state/migrations.h"
 #include "coordinator/control/state/mutations.h"
 
 namespace codedlm::coordinator {
@@ -21,7 +20,6 @@ Mutation MakeSpareUpdate(SpareRecord spare) {
   auto plan = [spare = std::move(spare), put](
                   const StationState& state,
                   store::Transaction& transaction) -> std::optional<Status> {
-    CODEDLM_RETURN_IF_ERROR(RequireClusterVersion(state, kClusterVersion5));
     const bool is_known = FindSpare(state, spare.key_fingerprint) != nullptr;
     if (spare.is_withdrawn && !is_known)
       return MakeError(StatusCode::kConflict, "board {} is no longer a spare", spare.board_serial);

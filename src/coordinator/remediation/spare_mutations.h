@@ -5,7 +5,7 @@
 #include "coordinator/control/state/admission_record.h"
 #include "coordinator/control/state/write_queue.h"
 
-// Commit these with RequestLog::CommitCommand. They need cluster version 5.
+// Commit these with RequestLog::CommitCommand.
 
 namespace codedlm::coordinator {
 

@@ -157,7 +157,6 @@ Result<AuditRecord> MakeInitialAudit(const RequestLogOptions& options, RequestSp
   }
   // A batch's output file never changes, so it gets only answers that have passed.
   const bool is_required = mode == station::AuditMode::kRequired || !spec.batch_id.empty();
-  if (is_required) spec.min_cluster_version = std::max(spec.min_cluster_version, kClusterVersion5);
   return AuditRecord{.state = AuditState::kPending, .is_required = is_required};
 }
 

@@ -100,8 +100,7 @@ bool HasOtherReadyAssigner(std::span<const CoordinatorView> views, uint32_t own_
 }
 
 void ReadPlanningFields(const proto::Heartbeat& heartbeat, CoordinatorView& view) {
-  view.can_assign = heartbeat.can_assign() && !heartbeat.is_assignment_blocked();
-  view.mask_version = heartbeat.mask_version();
+  view.can_assign = heartbeat.can_assign();
   const proto::HeartbeatCapacity& capacity = heartbeat.capacity();
   view.capacity = {capacity.block_count(), capacity.session_count(),
                    capacity.max_request_token_count()};
@@ -170,7 +169,7 @@ bool CoordinatorMonitor::CanAssign() const {
   for (uint32_t id = 0; id < peers_.size(); ++id) hears_all &= IsAlive(id);
   // Silence means nothing to a coordinator that has not been listening, or that is itself cut off.
   return (HasListened() || hears_all) && HearsMajority() &&
-         mirror_.CheckFreshness(kMaxMirrorAge).IsOk();
+         mirror_.GetState().HasClusterVersion() && mirror_.CheckFreshness(kMaxMirrorAge).IsOk();
 }
 
 bool CoordinatorMonitor::IsAssigner() const {
@@ -274,8 +273,6 @@ proto::Heartbeat CoordinatorMonitor::MakeHeartbeat() {
     heartbeat.set_revision(mirror_.GetRevision());
     heartbeat.set_checksum(mirror_.GetChecksum().FindChecksum(mirror_.GetRevision()).value_or(0));
   }
-  heartbeat.set_mask_version(sampling::InferenceParameters::kMaskVersion);
-  heartbeat.set_supports_idempotency_index(true);
   heartbeat.set_max_cluster_version(kMaxClusterVersion);
   heartbeat.set_differing_mask(differing_mask_);
   *heartbeat.mutable_capacity() = EncodeCapacity(options_, last_device_budgets_);
@@ -363,7 +360,7 @@ void CoordinatorMonitor::UpdateView(uint32_t id, CoordinatorReport report) {
   CoordinatorView view{.report = std::move(report)};
   if (peer.heartbeat_time) view.report.silence_time = time - *peer.heartbeat_time;
   if (view.IsAlive()) ReadPlanningFields(peer.heartbeat, view);
-  view.max_cluster_version = std::max(peer.heartbeat.max_cluster_version(), kClusterVersion4);
+  view.max_cluster_version = peer.heartbeat.max_cluster_version();
   if (view.IsReady()) peer.last_ready_time = time;
   if (!view.IsAlive() || !view.report.generator.impairment_reason.empty())
     peer.last_ready_time.reset();

@@ -17,13 +17,8 @@ struct CoordinatorView {
   // Whether it answers through peer stations only.
   bool IsDelegating() const { return IsPaused() && report.generator.HasWorkingPeer(); }
   bool HasModel(const Digest& digest) const { return IsAlive() && report.model_digest == digest; }
-  // Only coordinators of release 0.4.0 run the masked requests that they have acknowledged.
-  bool HasRulesFor(const sampling::InferenceParameters& parameters) const {
-    return parameters.grammar.empty() || parameters.mask_version == mask_version;
-  }
   bool CanRun(const RequestRecord& request) const {
     return HasModel(request.model_digest) && !report.is_quarantined &&
-           HasRulesFor(request.spec.parameters) &&
            request.GetMaxTotalTokenCount() <= capacity.max_request_token_count;
   }
   bool HasReader(uint32_t request_hash) const {
@@ -33,8 +28,7 @@ struct CoordinatorView {
   CoordinatorReport report;
   CacheCapacity capacity;
   std::vector<uint32_t> read_request_hashes;  // In ascending order.
-  uint32_t mask_version = sampling::InferenceParameters::kMaskVersion;
-  uint32_t max_cluster_version = kClusterVersion4;  // Of its last heartbeat, however old.
+  uint32_t max_cluster_version = 0;           // Of its last heartbeat, however old.
   bool can_assign = false;
   // Ready now or a moment ago, so that a short interruption moves no request.
   bool is_usable = false;

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "coordinator/control/log/upgrade_fixture.h"
+#include "coordinator/control/log/log_fixture.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -21,19 +21,6 @@ TEST_F(CachePartitionTest, NextOwnerUsesTheSameCacheScope) {
     EXPECT_EQ(GetGenerator(owner_id).jobs.at(id).cache_scope, spec.GetCacheScope());
     KillReplica(owner_id);
   }
-}
-
-using CachePartitionUpgradeTest = UpgradeFixture;
-
-// Version 0.4.0 takes an unknown field of a stored request for damage.
-TEST_F(CachePartitionUpgradeTest, PartitionIsStoredOnlyAfterTheUpgrade) {
-  RequestSpec spec = MakeSpec(5);
-  spec.cache_partition = "partition";
-  UpgradeCoordinators({0, 1});
-  EXPECT_EQ((*GetRequest(1, SubmitRequest(0, spec)))->spec.cache_partition, "");
-  UpgradeCoordinators({2});
-  ASSERT_TRUE(RunUntil([&] { return GetLog(0).GetClusterVersion() == kMaxClusterVersion; }));
-  EXPECT_EQ((*GetRequest(1, SubmitRequest(0, spec)))->spec.cache_partition, "partition");
 }
 
 }  // namespace

@@ -52,13 +52,15 @@ bool ClusterUpgrader::CanRaiseVersion() const {
   const std::vector<CoordinatorView>& views = peers_.GetViews();
   const uint32_t voter_count = store::GetVoterCount(options_.coordinator_count);
   uint32_t upgraded_voter_count = 0;
+  // A store without a version serves nobody, so it waits only for a running coordinator of 0.5.0,
+  // which raises it to version 5. An older one reports no version, and the raise stops it.
   for (uint32_t id = 0; id < views.size(); ++id) {
     const CoordinatorView& view = views[id];
     if (view.max_cluster_version >= kMaxClusterVersion) {
       upgraded_voter_count += id < voter_count && view.IsAlive() ? 1 : 0;
     } else if (view.report.silence_time.value_or(loop_.GetTime() - start_time_) <
                    options_.max_absence_time &&
-               (view.IsAlive() || !state.IsEmpty())) {
+               (state.HasClusterVersion() || (view.IsAlive() && view.max_cluster_version > 0))) {
       return false;
     }
   }

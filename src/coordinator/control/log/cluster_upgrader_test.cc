@@ -13,11 +13,10 @@ using FreshStationTest = RequestLogTest;
 
 constexpr Digest kNewModelDigest = {7};
 
-auto MakeInstallationCall(RequestLog& log, uint32_t arithmetic_version) {
-  return [&log, arithmetic_version](RequestLog::StatusCallback on_done) {
-    log.CommitCommand({"model", fmt::format("install-{}", arithmetic_version), log.GetRevision()},
-                      MakeModelInstallation(kNewModelDigest, arithmetic_version),
-                      std::move(on_done));
+auto MakeInstallationCall(RequestLog& log) {
+  return [&log](RequestLog::StatusCallback on_done) {
+    log.CommitCommand({"model", "install", log.GetRevision()},
+                      MakeModelInstallation(kNewModelDigest), std::move(on_done));
   };
 }
 
@@ -39,33 +38,21 @@ TEST_F(FreshStationTest, InstallationBeforeTheFirstClusterVersionWaitsForIt) {
   replicas_.resize(3);
   for (uint32_t id = 0; id < 3; ++id) loops_.emplace_back(scheduler_, id);
   for (uint32_t id = 0; id < 3; ++id) StartReplica(id);
-  EXPECT_EQ(AwaitResult<Status>(MakeInstallationCall(GetLog(0), 2)).GetCode(),
+  EXPECT_EQ(AwaitResult<Status>(MakeInstallationCall(GetLog(0))).GetCode(),
             StatusCode::kUnavailable);
   ASSERT_TRUE(RunUntil([&] { return GetLog(0).GetMaintenanceRecord().has_value(); }));
   ASSERT_EQ(GetLog(0).GetClusterVersion(), kClusterVersion4);  // The loaded store is empty.
-  const auto status = AwaitResult<Status>(MakeInstallationCall(GetLog(0), 2));
+  const auto status = AwaitResult<Status>(MakeInstallationCall(GetLog(0)));
   ASSERT_TRUE(status.IsOk()) << status.GetMessage();
   EXPECT_EQ(GetLog(0).GetMaintenanceRecord()->next_model_digest, kNewModelDigest);
 }
 
 using ClusterUpgraderTest = UpgradeFixture;
 
-TEST_F(ClusterUpgraderTest, OnlyArithmeticVersion1IsInstalledBesideALegacyCoordinator) {
-  UpgradeCoordinators({0, 1});
-  const auto status = AwaitResult<Status>(MakeInstallationCall(GetLog(0), 2));
-  EXPECT_EQ(status.GetCode(), StatusCode::kInvalidArgument);
-  EXPECT_THAT(status.GetMessage(), HasSubstr("needs cluster version 5"));
-  EXPECT_THAT(AwaitResult<Status>(MakeInstallationCall(GetLog(0), 3)).GetMessage(),
-              ::testing::EndsWith("complete 'codedlm upgrade' first"));
-  EXPECT_EQ(GetLog(0).GetMaintenanceRecord()->next_model_digest, kNoModel);
-  EXPECT_TRUE(AwaitResult<Status>(MakeInstallationCall(GetLog(0), 1)).IsOk());
-  EXPECT_EQ(GetLog(0).GetMaintenanceRecord()->next_model_digest, kNewModelDigest);
-}
-
 TEST_F(ClusterUpgraderTest, VersionIsRaisedOnlyAfterTheLastCoordinatorIsUpgraded) {
   UpgradeCoordinators({0, 1});
   RunFor(200);
-  EXPECT_EQ(GetLog(0).GetClusterVersion(), kClusterVersion4);
+  EXPECT_EQ(GetLog(0).GetClusterVersion(), kClusterVersion5);
   UpgradeCoordinators({2});
   for (uint32_t id = 0; id < 3; ++id) EXPECT_EQ(GetLog(id).GetClusterVersion(), kMaxClusterVersion);
 }
@@ -75,7 +62,7 @@ TEST_F(ClusterUpgraderTest, SilentCoordinatorHoldsBackTheVersionForMaxAbsenceTim
   RunFor(200);
   StopLegacyCoordinator(2);
   RunFor(115);
-  EXPECT_EQ(GetLog(0).GetClusterVersion(), kClusterVersion4);
+  EXPECT_EQ(GetLog(0).GetClusterVersion(), kClusterVersion5);
   RunFor(10);
   EXPECT_EQ(GetLog(0).GetClusterVersion(), kMaxClusterVersion);
 }
@@ -84,7 +71,7 @@ TEST_F(ClusterUpgraderTest, CoordinatorThatWasNeverHeardHoldsBackTheVersionForMa
   legacy_[2]->is_silent = true;
   UpgradeCoordinators({0, 1});
   RunFor(110);
-  EXPECT_EQ(GetLog(0).GetClusterVersion(), kClusterVersion4);
+  EXPECT_EQ(GetLog(0).GetClusterVersion(), kClusterVersion5);
   RunFor(10);
   EXPECT_EQ(GetLog(0).GetClusterVersion(), kMaxClusterVersion);
 }
@@ -93,7 +80,7 @@ TEST_F(ClusterUpgraderTest, UpgradedMinorityNeverRaisesTheVersion) {
   UpgradeCoordinators({0});
   legacy_[1]->is_silent = legacy_[2]->is_silent = true;
   RunFor(200);
-  EXPECT_EQ(GetLog(0).GetClusterVersion(), kClusterVersion4);
+  EXPECT_EQ(GetLog(0).GetClusterVersion(), kClusterVersion5);
 }
 
 TEST_F(ClusterUpgraderTest, RaiseWaitsForASnapshotOfEverythingButTheRequests) {
@@ -106,7 +93,7 @@ TEST_F(ClusterUpgraderTest, RaiseWaitsForASnapshotOfEverythingButTheRequests) {
   const RequestSpec spec = MakeSpec(5);
   const std::string id = SubmitRequest(0, spec, "key");
   ExpectFullAnswer(OpenStream(0, id), spec);
-  EXPECT_EQ(GetLog(0).GetClusterVersion(), kClusterVersion4);
+  EXPECT_EQ(GetLog(0).GetClusterVersion(), kClusterVersion5);
 
   snapshot_status_ = {};
   ASSERT_TRUE(RunUntil([&] { return GetLog(0).GetClusterVersion() == kMaxClusterVersion; }));
@@ -118,19 +105,9 @@ TEST_F(ClusterUpgraderTest, RaiseWaitsForASnapshotOfEverythingButTheRequests) {
   EXPECT_THAT(snapshots_[0], Not(HasSubstr(EncodeBase64(MakeSpecKey(id)))));
 }
 
-TEST_F(ClusterUpgraderTest, AnswersOfClusterVersion4BecomeUnread) {
-  UpgradeCoordinators({0, 1});
-  for (int index = 0; index < 150; ++index) {
-    const RequestSpec spec = MakeSpec(2);
-    ExpectFullAnswer(OpenStream(0, SubmitRequest(0, spec)), spec);
-  }
-  UpgradeCoordinators({2});
-  ASSERT_EQ(GetLog(0).GetClusterVersion(), kMaxClusterVersion);
-  EXPECT_EQ(std::ranges::count(GetLog(0).ListRequests(), true, &ListedRequest::is_unread), 150);
-}
-
 TEST_F(ClusterUpgraderTest, AnyCoordinatorCompletesAnInterruptedMigration) {
-  CommitPuts({EncodeClusterVersion({.target_version = kMaxClusterVersion})});
+  CommitPuts(
+      {EncodeClusterVersion({.version = kClusterVersion5, .target_version = kMaxClusterVersion})});
   StopLegacyCoordinator(0);
   UpgradeCoordinators({2});
   EXPECT_EQ(GetLog(2).GetClusterVersion(), kMaxClusterVersion);
@@ -141,7 +118,8 @@ TEST_F(ClusterUpgraderTest, WriteThatWasPlannedBeforeTheRaiseIsPlannedAgain) {
   GetStore(1).holds_commits = true;
   GetLog(1).PutRegistryEntry({.name = "entry", .serial = 1}, [](const Status&) {});
   ASSERT_TRUE(RunUntil([&] { return GetStore(1).commit_count > 0; }));
-  CommitPuts({EncodeClusterVersion({.target_version = kMaxClusterVersion})});
+  CommitPuts(
+      {EncodeClusterVersion({.version = kClusterVersion5, .target_version = kMaxClusterVersion})});
   GetStore(1).holds_changes = true;
   GetStore(1).RunHeldCalls();
   RunFor(1);
@@ -149,7 +127,8 @@ TEST_F(ClusterUpgraderTest, WriteThatWasPlannedBeforeTheRaiseIsPlannedAgain) {
 }
 
 TEST_F(ClusterUpgraderTest, StoreOfANewerVersionIsRefusedAndNotRepaired) {
-  CommitPuts({EncodeClusterVersion({.target_version = kMaxClusterVersion + 1}),
+  CommitPuts({EncodeClusterVersion(
+                  {.version = kClusterVersion5, .target_version = kMaxClusterVersion + 1}),
               {"api_key/user", "a value of that version"}});
   UpgradeCoordinators({0});
   RunFor(10);

@@ -106,7 +106,7 @@ void JobRunner::ReconcileJobs(std::vector<std::string> ids) {
 }
 
 bool JobRunner::IsOwned(const RequestEntry* entry) const {
-  // A request with a legacy mask keeps its owner when that coordinator is upgraded without a drain.
+  // A request with a legacy mask keeps its stored owner until the assigner has refused it.
   return entry != nullptr && !entry->record->IsFinished() && !entry->record->HasLegacyMask() &&
          entry->assignment.owner_id == options_.coordinator_id &&
          !crashes_.HasUncommittedCrash(*entry) &&

@@ -108,7 +108,6 @@ void CountActiveRequest(const RequestRecord& request, const MaintenanceRecord& m
                         std::span<const CoordinatorView> views, StationStatus& status) {
   const bool is_held = !FindMaintenanceReason(request, maintenance, views).empty();
   if (is_held) status.held_request_ids.push_back(request.id);
-  if (request.HasLegacyMask()) ++status.legacy_mask_request_count;
   ++status.active_request_counts[request.model_digest];
   // The audit of a background request is queued for idle time.
   const bool is_running =

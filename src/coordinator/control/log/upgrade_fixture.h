@@ -6,9 +6,8 @@
 
 namespace codedlm::coordinator {
 
-inline constexpr uint32_t kLegacyMaskVersion = sampling::InferenceParameters::kMaskVersion - 1;
-
-// Stands for a coordinator of release 0.4.0. It votes and sends `heartbeat`, and runs no request.
+// Stands for a coordinator of an earlier release. It votes and sends `heartbeat`, and runs no
+// request.
 class LegacyCoordinator final : public TransportHandler {
  public:
   LegacyCoordinator(EventLoop& loop, std::unique_ptr<Transport> transport,
@@ -20,14 +19,11 @@ class LegacyCoordinator final : public TransportHandler {
   }
 
   void OnConnected(const PeerIdentity&) override {}
-  void OnFrame(uint32_t, Frame frame) override {
-    ASSERT_TRUE(received_heartbeat.ParseFromString(frame.header));
-  }
+  void OnFrame(uint32_t, Frame) override {}
   void OnDisconnected(uint32_t) override {}
 
   std::unique_ptr<store::KeyValueStore> store;
   proto::Heartbeat heartbeat;
-  proto::Heartbeat received_heartbeat;
   bool is_silent = false;
 
  private:
@@ -42,10 +38,11 @@ class LegacyCoordinator final : public TransportHandler {
   PeriodicTimer timer_;
 };
 
-// Starts with three legacy coordinators, and a store of cluster version 4.
+// Starts with three legacy coordinators, and a store of their `cluster_version`.
 class UpgradeFixture : public RequestLogTest {
  protected:
-  UpgradeFixture() {
+  explicit UpgradeFixture(uint32_t cluster_version = kClusterVersion5)
+      : legacy_version_(cluster_version) {
     options_.save_snapshot = [this](const std::string& content) {
       if (snapshot_status_.IsOk()) snapshots_.push_back(content);
       return snapshot_status_;
@@ -56,6 +53,8 @@ class UpgradeFixture : public RequestLogTest {
     for (uint32_t id = 0; id < 3; ++id) StartLegacyCoordinator(id);
     RunFor(3);
     CommitPuts({EncodeSlot(/*slot=*/0, /*generation=*/0)});
+    if (cluster_version > kClusterVersion4)
+      CommitPuts({EncodeClusterVersion({cluster_version, cluster_version})});
   }
 
   void StartLegacyCoordinator(uint32_t id) {
@@ -67,8 +66,7 @@ class UpgradeFixture : public RequestLogTest {
     heartbeat.set_heard_mask(7);
     heartbeat.set_model_digest(std::string(ViewText(options_.model_digest)));
     heartbeat.set_can_assign(true);
-    heartbeat.set_mask_version(kLegacyMaskVersion);
-    heartbeat.set_supports_idempotency_index(true);
+    if (legacy_version_ > kClusterVersion4) heartbeat.set_max_cluster_version(legacy_version_);
     heartbeat.mutable_readers();
     heartbeat.mutable_capacity()->set_block_count(UINT32_MAX);
     heartbeat.mutable_capacity()->set_session_count(UINT32_MAX);
@@ -96,6 +94,7 @@ class UpgradeFixture : public RequestLogTest {
     ASSERT_TRUE(position.IsOk());
   }
 
+  const uint32_t legacy_version_;
   std::array<std::optional<LegacyCoordinator>, 3> legacy_;
   Status snapshot_status_;
   std::vector<std::string> snapshots_;

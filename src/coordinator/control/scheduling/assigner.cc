@@ -108,8 +108,7 @@ RunRecord Assigner::PlanRunRecord(const PlannedAssignment& plan) const {
 
 void Assigner::PlanDeletions(store::Transaction& transaction) const {
   const StationState& state = mirror_.GetState();
-  if (state.GetClusterVersion() >= kClusterVersion5 && HasRoom(transaction))
-    PlanRetentionClock(state, options_, loop_.GetTime(), transaction);
+  if (HasRoom(transaction)) PlanRetentionClock(state, options_, loop_.GetTime(), transaction);
   for (const RequestEntry* entry : ListExpiredRequests(state, peers_.GetViews(), options_,
                                                        loop_.GetTime(), kMaxDeletionsPerCommit)) {
     if (!HasRoom(transaction)) break;

@@ -153,9 +153,8 @@ class AssignmentPlanner {
     return AwaitsMaintenance(plan.GetRequest(), input_.state.GetMaintenance(), views_);
   }
 
-  // An upgrade waits for the requests with a legacy mask.
   bool MustYield(const PlannedAssignment& plan) const {
-    return has_read_request_ && IsUnread(plan) && !plan.GetRequest().HasLegacyMask();
+    return has_read_request_ && IsUnread(plan);
   }
 
   static size_t CountCrashes(const PlannedAssignment& plan) {

@@ -38,7 +38,7 @@ std::optional<std::string> FindComputationError(const PlanningInput& input,
   if (are_all_alive) {
     if (std::string error = FindMemoryError(request, input.views); !error.empty()) return error;
   }
-  if (request.HasLegacyMask() && input.state.GetClusterVersion() >= kClusterVersion5) {
+  if (request.HasLegacyMask()) {
     return "it needs the token masks of an earlier release, and the station was upgraded before it "
            "had finished; submit it again";
   }

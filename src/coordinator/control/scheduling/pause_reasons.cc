@@ -10,13 +10,6 @@ namespace {
 constexpr const char* kModelChangeReason = "the station is changing its model";
 constexpr const char* kStationDrainReason = "the station is drained for maintenance";
 
-// Whether `request` waits for the return of a coordinator of its release.
-bool AwaitsUpgrade(const RequestRecord& request, std::span<const CoordinatorView> views) {
-  return request.HasLegacyMask() && std::ranges::none_of(views, [&](const CoordinatorView& view) {
-           return view.IsAlive() && view.HasRulesFor(request.spec.parameters);
-         });
-}
-
 // For a withheld request that has its last token. The audit of a background request has no timeout,
 // so a drain need not wait for it.
 std::string FindAuditMaintenanceReason(const RequestRecord& request,
@@ -93,7 +86,6 @@ std::string FindPauseReason(const RequestRecord& request, std::span<const Coordi
 
 bool AwaitsMaintenance(const RequestRecord& request, const MaintenanceRecord& record,
                        std::span<const CoordinatorView> views) {
-  if (AwaitsUpgrade(request, views)) return true;
   // During a switch, the devices may be fetching the shards of a model that is already replaced.
   if (!record.is_drained && !(record.is_switching_model && request.answer.empty())) return false;
   return std::ranges::none_of(views, [&](const CoordinatorView& view) {
@@ -111,7 +103,7 @@ std::string FindMaintenanceReason(const RequestRecord& request, const Maintenanc
   if (request.IsHeldByDrain(record)) return kStationDrainReason;
   if (record.is_reencoding && !FindPauseReason(request, views).empty()) return kReencodingReason;
   if (request.owner_id || !AwaitsMaintenance(request, record, views)) return {};
-  return request.HasLegacyMask() ? "the station is being upgraded" : kModelChangeReason;
+  return kModelChangeReason;
 }
 
 }  // namespace codedlm::coordinator

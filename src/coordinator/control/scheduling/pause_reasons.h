@@ -27,8 +27,8 @@ std::string FindAuditPauseReason(const RequestRecord& request,
 // request only waits for its turn or for a new owner.
 std::string FindPauseReason(const RequestRecord& request, std::span<const CoordinatorView> views);
 
-// Returns why the active request waits for a drain, a model change or an upgrade to end; empty if
-// it does not. Such a request has no owner, unless it waits only for its audit.
+// Returns why the active request waits for a drain, a model change or a re-encoding to end; empty
+// if it does not. Such a request has no owner, unless it waits only for its audit.
 std::string FindMaintenanceReason(const RequestRecord& request, const MaintenanceRecord& record,
                                   std::span<const CoordinatorView> views);
 

@@ -7,7 +7,7 @@ namespace codedlm::coordinator {
 // The cluster version selects the behavior and the kinds of record that the coordinators may use.
 // It is stored once, and only increases. docs/design/upgrades.md describes the protocol.
 
-// Of a store without a ClusterVersionRecord. Coordinators of release 0.4.0 may be running.
+// Of a store without a ClusterVersionRecord. It takes no write before its migration.
 inline constexpr uint32_t kClusterVersion4 = 4;
 inline constexpr uint32_t kClusterVersion5 = 5;  // Coordinators of release 0.5.0 may be running.
 inline constexpr uint32_t kClusterVersion6 = 6;

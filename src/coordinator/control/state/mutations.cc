@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "coordinator/control/state/audit_schema.h"
-#include "coordinator/control/state/migrations.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -29,7 +28,7 @@ bool HasPut(const std::vector<store::Transaction::Put>& puts, const std::string&
 }
 
 // The condition on the record makes a drain final: no request for a former model can follow it.
-PlanResult PlanSpec(const StationState& state, RequestRecord request,
+PlanResult PlanSpec(const StationState& state, const RequestRecord& request,
                     store::Transaction& transaction) {
   const Digest& station_digest = state.GetMaintenance().model_digest;
   if (station_digest != kNoModel && station_digest != request.model_digest) {
@@ -37,12 +36,6 @@ PlanResult PlanSpec(const StationState& state, RequestRecord request,
                      FormatModelFingerprint(station_digest));
   }
   transaction.conditions.push_back({kMaintenanceKey, state.GetKeyRevision(kMaintenanceKey)});
-  // Version 0.4.0 would take these fields for damage.
-  if (state.GetClusterVersion() < kClusterVersion5) {
-    request.spec.cache_partition.clear();
-    request.spec.is_background = false;
-    request.spec.unread_delay_seconds = 0;
-  }
   return PlanPut(state, EncodeSpec(request), transaction);
 }
 
@@ -109,10 +102,8 @@ Mutation MakeSubmission(const RequestRecord& request, const std::string& submiss
     if (state.GetClusterVersion() < stored.spec.min_cluster_version) return std::nullopt;
     if (PlanResult error = PlanSpec(state, stored, transaction)) return error;
     PlanContinuedTokens(stored, transaction);
-    if (state.GetClusterVersion() >= kClusterVersion5) {
-      transaction.puts.push_back(EncodeUndelivered(id));
-      PlanAudit(stored, transaction);
-    }
+    transaction.puts.push_back(EncodeUndelivered(id));
+    PlanAudit(stored, transaction);
     // Another replica may store the same idempotency key, with or without an index entry.
     const std::string index_key = MakeIdempotencyIndexKey(submission_id);
     transaction.conditions.push_back({index_key, state.GetKeyRevision(index_key)});
@@ -312,16 +303,8 @@ Mutation MakeMaintenanceUpdate(MaintenanceControl::RecordUpdate update) {
   return {.subject = kMaintenanceKey, .plan = std::move(plan)};
 }
 
-Mutation MakeModelInstallation(const Digest& digest, uint32_t arithmetic_version) {
+Mutation MakeModelInstallation(const Digest& digest) {
   auto plan = [=](const StationState& state, store::Transaction& transaction) -> PlanResult {
-    if (arithmetic_version > 1 && state.GetClusterVersion() < kClusterVersion5) {
-      return MakeError(
-          StatusCode::kInvalidArgument,
-          "a model with arithmetic version {} needs cluster version 5; complete "
-          "'codedlm upgrade' first{}",
-          arithmetic_version,
-          arithmetic_version == 2 ? ", or import the model with --arithmetic-version 1" : "");
-    }
     MaintenanceRecord record = state.GetMaintenance();
     record.next_model_digest = digest == record.model_digest ? kNoModel : digest;
     record.installation_error.clear();
@@ -334,7 +317,6 @@ Mutation MakeModelInstallation(const Digest& digest, uint32_t arithmetic_version
 Mutation MakeSpecUpdate(SpecUpdate update) {
   auto plan = [update = std::move(update)](const StationState& state,
                                            store::Transaction& transaction) -> PlanResult {
-    CODEDLM_RETURN_IF_ERROR(RequireClusterVersion(state, kClusterVersion5));
     std::string text = state.GetSpecText();
     MaintenanceRecord record = state.GetMaintenance();
     CODEDLM_RETURN_IF_ERROR(update(text, record));

@@ -51,10 +51,8 @@ Mutation MakeRegistryUpdate(const RegistryEntry& entry);
 
 Status MakeUnknownRequestError(const std::string& id);
 Mutation MakeMaintenanceUpdate(MaintenanceControl::RecordUpdate update);
-// For CommitCommand, because it is not idempotent. Fails with kInvalidArgument while coordinators
-// of version 0.4.0 may run, unless they support `arithmetic_version`.
-Mutation MakeModelInstallation(const Digest& digest, uint32_t arithmetic_version);
-// Fails with kUnavailable while coordinators of version 0.4.0 may run, which ignore the spec.
+// For CommitCommand, because it is not idempotent.
+Mutation MakeModelInstallation(const Digest& digest);
 Mutation MakeSpecUpdate(SpecUpdate update);
 
 }  // namespace codedlm::coordinator

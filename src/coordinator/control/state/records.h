@@ -36,7 +36,7 @@ struct RequestSpec {
 
   std::string user;  // Scopes idempotency keys, queue limits and fairness.
   // Empty, or a hexadecimal digest that separates the caches of the end users of one key. Before
-  // that is the prefix of CacheScope, if any. It is stored only from cluster version 5.
+  // that is the prefix of CacheScope, if any.
   std::string cache_partition;
   // Identifies the client's body; a repeated idempotency key must come with the same digest.
   Digest body_digest{};
@@ -48,16 +48,15 @@ struct RequestSpec {
   // Only the connection that submitted the request can read it, so it is cancelled without a
   // reader.
   bool is_bound_to_connection = false;
-  // It counts as read for this long after its last reader. It is stored only from cluster
-  // version 5.
+  // It counts as read for this long after its last reader.
   uint32_t unread_delay_seconds = 0;
-  // See InferenceJob. It is stored only from cluster version 5.
+  // See InferenceJob.
   bool is_background = false;
   std::string batch_id;  // Empty unless the request is a line of a batch.
   // For a submission: the model that tokenized `prompt`. The default is the generator's.
   std::optional<Digest> prompt_model_digest;
   // For a submission: it waits, unacknowledged, until the cluster version has reached this one.
-  uint32_t min_cluster_version = kClusterVersion4;
+  uint32_t min_cluster_version = 0;
   // For a submission without an idempotency key: the request gets this id and starts with these
   // tokens, which the caller has authenticated. Those that are not stored are computed again.
   std::shared_ptr<const ContinuedAnswer> continued_answer;
@@ -92,14 +91,12 @@ struct RequestRecord {
     const bool is_empty = IsFinished() && producer_indexes.empty() && answer.empty();
     return is_empty && audit.state == AuditState::kPending ? AuditState::kSkipped : audit.state;
   }
-  // Whether an earlier release has acknowledged it with a grammar, so that only that release runs
-  // it.
+  // Whether an earlier release has acknowledged it with a grammar. This one cannot continue it.
   bool HasLegacyMask() const {
     return spec.parameters.mask_version < sampling::InferenceParameters::kMaskVersion;
   }
-  // The upgrade of a drained station must be able to finish the requests with a legacy mask.
   bool IsHeldByDrain(const MaintenanceRecord& maintenance) const {
-    return maintenance.is_drained && !owner_id && !HasLegacyMask();
+    return maintenance.is_drained && !owner_id;
   }
   bool IsHeldByModelChange(const MaintenanceRecord& maintenance) const {
     return maintenance.is_switching_model && model_digest == maintenance.model_digest && !owner_id;
@@ -224,7 +221,6 @@ struct StationStatus {
   AuditSummary audits;
   std::map<Digest, uint32_t> active_request_counts;  // By model; none is 0.
   std::vector<std::string> held_request_ids;  // The queued ones that wait for maintenance to end.
-  uint32_t legacy_mask_request_count = 0;     // Of the active ones.
   uint32_t cluster_version = kMaxClusterVersion;
   MaintenanceRecord maintenance;
   std::vector<SharedSpare> spares;      // Neither used up nor withdrawn; oldest first.

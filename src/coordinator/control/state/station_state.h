@@ -100,6 +100,8 @@ class StationState {
 
   bool IsEmpty() const { return is_empty_; }  // Whether the store has no key.
   uint32_t GetClusterVersion() const { return cluster_version_.version; }
+  // False for a new store, and for one of release 0.4.0 or earlier, until its version is raised.
+  bool HasClusterVersion() const { return GetClusterVersion() > kClusterVersion4; }
   const ClusterVersionRecord& GetClusterVersionRecord() const { return cluster_version_; }
 
   const RequestEntry* FindRequest(const std::string& id) const;

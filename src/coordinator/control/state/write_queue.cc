@@ -61,9 +61,9 @@ void WriteQueue::FinishAttempt() {
 
 store::Transaction WriteQueue::PlanGroup() {
   const StationState& state = mirror_.GetState();
-  // An empty store gets its cluster version first. With this condition, no write that was planned
+  // A store gets its cluster version first. With this condition, no write that was planned
   // for an earlier version follows a migration.
-  if (state.IsEmpty() || state.GetClusterVersionRecord().IsMigrating()) return {};
+  if (!state.HasClusterVersion() || state.GetClusterVersionRecord().IsMigrating()) return {};
   store::Transaction transaction{
       .conditions = {{kClusterVersionKey, state.GetKeyRevision(kClusterVersionKey)}}};
   std::set<std::string> subjects;
