@@ -32,7 +32,7 @@ std::string ReadRecords(RecordReader& reader, Bytes records) {
   return text;
 }
 
-// The parameter is the cipher suite. `client` is plain OpenSSL, as in a node of release 0.4.0.
+// The parameter is the cipher suite. `client` is plain OpenSSL, which offers no ALPN protocol.
 class TlsHandshakeTest : public ::testing::TestWithParam<const char*> {
  protected:
   TlsHandshakeTest() {

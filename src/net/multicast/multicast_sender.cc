@@ -134,11 +134,12 @@ std::vector<Recipient> MulticastSender::PlanRelays(uint32_t peer_mask) {
 }
 
 FrameAuthentication MulticastSender::ChooseAuthentication(
-    std::span<const Recipient> recipients) const {
+    const Frame& frame, std::span<const Recipient> recipients) const {
   const auto accepts_tags = [&](const Recipient& entry) {
     return peers_[entry.index]->accepts_tags;
   };
-  return recipients.size() <= options_.tagged_recipient_limit &&
+  return frame.header.size() + ViewPayload(frame).size() >= options_.min_tagged_frame_bytes &&
+                 recipients.size() <= options_.tagged_recipient_limit &&
                  std::ranges::all_of(recipients, accepts_tags)
              ? FrameAuthentication::kTags
              : FrameAuthentication::kDigest;
@@ -149,8 +150,9 @@ void MulticastSender::SendMessage(const Frame& frame, std::vector<Recipient> rec
   std::ranges::sort(recipients, {}, &Recipient::index);
   const auto message = std::make_shared<Message>();
   message->frame = frame;
-  message->datagrams = MakeSharedBytes(encoder_.EncodeMessage(
-      stream_id_, ++last_message_number_, frame, recipients, ChooseAuthentication(recipients)));
+  message->datagrams =
+      MakeSharedBytes(encoder_.EncodeMessage(stream_id_, ++last_message_number_, frame, recipients,
+                                             ChooseAuthentication(frame, recipients)));
   message->send_time = loop_.GetTime();
   SubmitDatagrams(last_message_number_ < parity_end_
                       ? MakeSharedBytes(InsertParityDatagrams(*message->datagrams))

@@ -19,6 +19,8 @@ struct FanOutOptions {
   bool uses_reply_datagrams = false;  // Whether AddMulticastSender adds a ReplyReceiver.
   // A message for more recipients has a digest. At most kMaxTaggedRecipientCount.
   uint32_t tagged_recipient_limit = 0;
+  // A shorter frame has a digest, because each tag also has a fixed cost and takes link time.
+  size_t min_tagged_frame_bytes = 6 << 10;
 };
 
 // A Transport whose SendToMany puts one copy of a frame on the link, by UDP multicast, and keeps
@@ -90,7 +92,8 @@ class MulticastSender final : public Transport, private TransportHandler {
   std::vector<Recipient> SelectRecipients(uint32_t peer_mask, Mode mode);
   // Returns the peers of `peer_mask` to reach by relays, with the relays' forward masks set.
   std::vector<Recipient> PlanRelays(uint32_t peer_mask);
-  FrameAuthentication ChooseAuthentication(std::span<const Recipient> recipients) const;
+  FrameAuthentication ChooseAuthentication(const Frame& frame,
+                                           std::span<const Recipient> recipients) const;
   void SendMessage(const Frame& frame, std::vector<Recipient> recipients,
                    std::vector<UdpAddress> destinations);
   void SubmitDatagrams(SharedBytes datagrams, std::vector<UdpAddress> destinations);

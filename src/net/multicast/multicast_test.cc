@@ -33,14 +33,14 @@ struct Station : testing::SimulatedFanOut {
   }
 
   // Sends a frame to `mask`. Returns whether its descriptor has a zero digest.
-  bool IsSentWithTags(uint32_t mask) {
+  bool IsSentWithTags(uint32_t mask, size_t frame_size = 5000) {
     std::optional<bool> has_tags;
     group.filter = [&](uint32_t, Bytes& datagram) {
       const ByteView digest = ByteView(datagram).subspan(sizeof(DatagramHeader), sizeof(Digest));
       has_tags = has_tags.value_or(std::ranges::equal(digest, Digest{}));
       return true;
     };
-    EXPECT_EQ(SendToMany(mask, 5000), 1);
+    EXPECT_EQ(SendToMany(mask, frame_size, /*header_size=*/0), 1);
     group.filter = [](uint32_t, Bytes&) { return true; };
     return has_tags.value_or(false);
   }
@@ -287,6 +287,13 @@ TEST(MulticastTest, AMessageForMoreRecipientsThanTheLimitHasADigest) {
   Station station(1, /*carries_multicast=*/true, kMaxRecipientCount, kMaxTaggedRecipientCount);
   EXPECT_TRUE(station.IsSentWithTags((1U << kMaxTaggedRecipientCount) - 1));
   EXPECT_FALSE(station.IsSentWithTags((2U << kMaxTaggedRecipientCount) - 1));
+  station.ExpectExactDelivery();
+}
+
+TEST(MulticastTest, AShortFrameHasADigest) {
+  Station station(1, /*carries_multicast=*/true, testing::kReceiverCount, kMaxTaggedRecipientCount);
+  EXPECT_FALSE(station.IsSentWithTags(testing::kAllReceivers, testing::kMinTaggedFrameBytes - 1));
+  EXPECT_TRUE(station.IsSentWithTags(testing::kAllReceivers, testing::kMinTaggedFrameBytes));
   station.ExpectExactDelivery();
 }
 

@@ -15,6 +15,8 @@ namespace codedlm::testing {
 inline constexpr uint32_t kReceiverCount = 4;
 inline constexpr uint32_t kAllReceivers = (1 << kReceiverCount) - 1;
 
+inline constexpr size_t kMinTaggedFrameBytes = 100;
+
 inline constexpr net::UdpAddress kSimulatedGroup{0xefff0101, 7401};
 
 inline bool AreFramesEqual(const Frame& left, const Frame& right) {
@@ -149,7 +151,8 @@ struct SimulatedFanOut {
       std::make_unique<SimulatedGroup::Socket>(group, SimulatedGroup::kSenderIndex),
       {.group = kSimulatedGroup,
        .uses_relays = true,
-       .tagged_recipient_limit = tagged_recipient_limit}};
+       .tagged_recipient_limit = tagged_recipient_limit,
+       .min_tagged_frame_bytes = kMinTaggedFrameBytes}};
   std::vector<std::unique_ptr<SimulatedReceiver>> receivers;
   uint64_t frame_count = 0;
 };
