@@ -187,10 +187,7 @@ void RoundServer::ScheduleStep() {
 
 void RoundServer::RunStep() {
   ReleaseHeldRounds();
-  auto [next, end_block] = FindNextStep(/*ignores_holds=*/false);
-  // In idle time, a held round leaves fewer rows for the merged steps.
-  if (next == entries_.end()) std::tie(next, end_block) = FindNextStep(/*ignores_holds=*/true);
-  if (next != entries_.end()) {
+  if (const auto [next, end_block] = FindNextStep(); next != entries_.end()) {
     ScheduleStep();
     const bool is_bulk_due = bulk_delay_steps_ >= kMaxBulkDelaySteps;
     bulk_delay_steps_ =
@@ -209,23 +206,17 @@ void RoundServer::RunStep() {
   SendDueReplies();
 }
 
-std::pair<RoundServer::EntryIterator, uint32_t> RoundServer::FindNextStep(bool ignores_holds) {
+std::pair<RoundServer::EntryIterator, uint32_t> RoundServer::FindNextStep() {
   const TimePoint now = loop_.GetTime();
   const bool is_bulk_due = bulk_delay_steps_ >= kMaxBulkDelaySteps;
   std::pair next(entries_.end(), 0U);
-  std::tuple<bool, bool, std::pair<Urgency, TimePoint>, int> next_rank;
+  std::tuple<bool, bool, std::pair<Urgency, TimePoint>> next_rank;
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
-    const coding::WeightShareComputation* weights = entry->round.GetWeights();
-    const uint32_t end_block =
-        ignores_holds && weights != nullptr && entry->round.GetState() == State::kComputing
-            ? weights->CountInputBlocks()
-            : FindEndBlock(*entry, now);
-    // Among the rounds of one merge, those that are behind go first.
-    const int tile_count = weights == nullptr ? 0 : std::popcount(weights->GetComputedTiles());
+    const uint32_t end_block = FindEndBlock(*entry, now);
     if (end_block == 0) continue;
     const proto::RoundRequest& request = entry->round.GetRequest();
     const std::tuple rank(request.is_background(), request.is_bulk() != is_bulk_due,
-                          RankStep(*entry, now), tile_count);
+                          RankStep(*entry, now));
     if (next.first != entries_.end() && rank >= next_rank) continue;
     next = {entry, end_block};
     next_rank = rank;

@@ -75,7 +75,7 @@ class RoundServer {
   void ScheduleStep();
   void RunStep();
   // Returns the round that the next step computes, and its FindEndBlock.
-  std::pair<EntryIterator, uint32_t> FindNextStep(bool ignores_holds);
+  std::pair<EntryIterator, uint32_t> FindNextStep();
   // Returns how many input blocks a step of the round can use, or 0 if it has no work now.
   uint32_t FindEndBlock(const Entry& entry, TimePoint now) const;
   static std::pair<Urgency, TimePoint> RankStep(const Entry& entry, TimePoint now);
