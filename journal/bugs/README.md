@@ -445,6 +445,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [submission-applies-last-event-id](submission-applies-last-event-id.md): A new submission applied `Last-Event-ID` to its new answer
 - [waiting-responses-stream-has-no-events](waiting-responses-stream-has-no-events.md): A waiting Responses or Messages stream got only comments
 - [webui-tools-override-setting](webui-tools-override-setting.md): The station switched Open WebUI's built-in tools back on
+- [calculation-note-beside-right-result](calculation-note-beside-right-result.md): The chat page put a note beside right calculations
+- [flex-message-omits-tier](flex-message-omits-tier.md): A flex answer of `/v1/messages` did not name its tier
 
 ## Memory damage and evidence
 
@@ -567,6 +569,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [tool-runner-gets-400](tool-runner-gets-400.md): The Anthropic SDK's tool runner could not make its first call
 - [unknown-settings-ignored](unknown-settings-ignored.md): An import ignored the keys that it did not know
 - [unset-clock-dates-prompt](unset-clock-dates-prompt.md): A template told the model that the year was 1970
+- [attn-factor-refused](attn-factor-refused.md): DeepSeek-R1-0528-Qwen3-8B was refused for its `attn_factor`
+- [misspelled-keyword-not-validated](misspelled-keyword-not-validated.md): A misspelled schema keyword was not validated
 
 ## An answer that awaited its audit was in no list
 
@@ -661,6 +665,9 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [pdf-next-page-gets-wrong-header](pdf-next-page-gets-wrong-header.md): A table's next page got headings that no longer applied
 - [pdf-struck-out-text](pdf-struck-out-text.md): Struck-out text and pictures of a PDF had no mark
 - [windows-1252-leaders-refused](windows-1252-leaders-refused.md): The chat page refused a Windows-1252 file with a row of ellipses
+- [document-colors-dropped](document-colors-dropped.md): Colors that carry a meaning were dropped
+- [docx-clipped-text-served](docx-clipped-text-served.md): Text that a DOCX row or text box cuts off arrived without a mark
+- [docx-stored-member-unchecked](docx-stored-member-unchecked.md): A bit flip in an uncompressed DOCX file changed its text
 
 ## The plan differed from the boards
 
