@@ -12,7 +12,6 @@ from pathlib import Path
 
 import pytest
 
-from health_support import get_state_ignoring_load
 from load_tool.api_client import CONNECTION_ERRORS, HttpStatusError
 from load_tool.checker import compute_reference_answers
 from load_tool.processes import wait_until
@@ -271,7 +270,7 @@ class BoardNetwork:
             except CONNECTION_ERRORS:
                 return None
             states = {
-                f"{role}-{node['id']}": get_state_ignoring_load(node)
+                f"{role}-{node['id']}": node["state"]
                 for role in ("coordinator", "device")
                 for node in status[f"{role}s"]
             }
@@ -281,16 +280,7 @@ class BoardNetwork:
 
     def check_answer(self, client=None):
         request = {"prompt": "Maize", "max_tokens": 16, "seed": 1, "return_token_ids": True}
-
-        def fetch_answer_unless_demoted():
-            try:
-                replica = client or self.connect_client()
-                return replica.fetch_json("/v1/completions", "POST", request)
-            except HttpStatusError as error:
-                if "is demoted" not in str(error):  # The test machine's load can cause that.
-                    raise
-
-        answer = wait_until(fetch_answer_unless_demoted, "the coordinator is not demoted")
+        answer = (client or self.connect_client()).fetch_json("/v1/completions", "POST", request)
         [expected_tokens] = compute_reference_answers(self.model, [request])
         assert answer["choices"][0]["token_ids"] == expected_tokens
         return answer["id"]

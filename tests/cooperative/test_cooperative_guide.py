@@ -11,7 +11,6 @@ from pathlib import Path
 
 import pytest
 
-from health_support import get_state_ignoring_load
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
 from station_checks import needs_root
@@ -112,9 +111,7 @@ class Cooperative:
 
     def wait_until_ready(self, site, directory):
         def list_states():
-            return list(
-                map(get_state_ignoring_load, self.fetch_status(site, directory)["coordinators"])
-            )
+            return [node["state"] for node in self.fetch_status(site, directory)["coordinators"]]
 
         wait_until(lambda: list_states() == ["ready"] * 3, f"{site} is ready")
 

@@ -2,7 +2,6 @@
 
 import re
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 import pytest
 
@@ -10,9 +9,7 @@ from load_tool.api_client import HttpStatusError
 from load_tool.generators import generate_long_workload
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
-from load_tool.traffic import start_traffic
 from station_checks import (
-    check_history,
     get_counter,
     make_requests,
     run_checked_traffic,
@@ -92,18 +89,6 @@ def run_workload_with_fixed_owners(station, document, batch_sizes):
         return future.result()
 
 
-@contextmanager
-def run_traffic_with_fixed_owners(station, client_count, **options):
-    """As run_workload_with_fixed_owners, for one request of each client of run_checked_traffic."""
-    wait_for_reply(station.replicas[0], f"{DRAINS_PATH}/station", "POST")
-    with start_traffic(station, client_count, **options) as traffic:
-        start_held_requests(station, client_count)
-        traffic.wait_for_tokens()
-        yield traffic
-        set_coordinator_drains(station, False)
-    check_history(station, traffic.history)
-
-
 @pytest.mark.parametrize("budget_bytes", [0, 5 * BLOCK_BYTES, None])
 def test_every_resident_budget_gives_the_reference_answers(launch_station, budget_bytes):
     arguments = () if budget_bytes is None else ("--resident-cache-bytes", budget_bytes)
@@ -138,7 +123,7 @@ def test_prefix_is_reused_across_owners_and_turns(launch_station, arguments):
 @pytest.mark.parametrize("action", ["reboot", "wipe"])
 def test_rebuilt_shares_carry_the_sessions(launch_station, action):
     station = launch_station("--faulty-devices", "--resident-cache-bytes", 0)
-    with run_traffic_with_fixed_owners(station, **LONG_SESSIONS) as traffic:
+    with run_checked_traffic(station, **LONG_SESSIONS) as traffic:
         start_two_liars(station, traffic)
         sessions = traffic.list_open_requests()
         traffic.apply_fault("kill", "device:0,12")

@@ -17,7 +17,6 @@ from boards.board_network import (
     read_guide_commands,
     read_guide_lines,
 )
-from health_support import get_state_ignoring_load
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
 from load_tool.station import Station, get_binary_path, run_command
@@ -59,7 +58,7 @@ def wait_for_ready_nodes(station):
     def list_ready_nodes():
         statuses = station.fetch_statuses()
         nodes = [node for status in statuses for node in status["coordinators"] + status["devices"]]
-        states = set(map(get_state_ignoring_load, nodes))
+        states = {node["state"] for node in nodes}
         return len(statuses) == 3 and states == {"ready"} and nodes
 
     return wait_until(list_ready_nodes, "every node is ready")

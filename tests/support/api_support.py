@@ -42,7 +42,7 @@ class Stream:
 
 
 def call_api(replica, method, path, body=None, headers=None):
-    with replica.send_request_ignoring_load(method, path, body, headers) as response:
+    with replica.send_request(method, path, body, headers) as response:
         return Reply(response.status, response.headers, json.loads(response.read()))
 
 
@@ -57,17 +57,13 @@ def collect_stream(response):
 
 
 def stream_completion(replica, body):
-    with replica.send_request_ignoring_load(
-        "POST", "/v1/completions", body | {"stream": True}
-    ) as response:
+    with replica.send_request("POST", "/v1/completions", body | {"stream": True}) as response:
         return collect_stream(response)
 
 
 def resume_stream(replica, request_id, last_event_id):
     path = f"/v1/requests/{request_id}/stream"
-    with replica.send_request_ignoring_load(
-        "GET", path, headers={"Last-Event-ID": str(last_event_id)}
-    ) as reply:
+    with replica.send_request("GET", path, headers={"Last-Event-ID": str(last_event_id)}) as reply:
         return collect_stream(reply)
 
 

@@ -8,15 +8,6 @@ from load_tool.station import get_binary_path
 SMALL_STATION = ("--devices", 4, "-k", 2, "-f", 1, "--faulty-devices")
 
 
-def get_state_ignoring_load(node):
-    """Returns the state of a node of /v1/status, where a demotion counts as "ready".
-
-    A demotion can reflect the test machine's load, and outlast it by up to 5 minutes.
-    """
-    is_demoted = node["state"] == "impaired" and "is demoted" in node["reason"]
-    return "ready" if is_demoted else node["state"]
-
-
 def run_client(station, *arguments):
     command = [get_binary_path(), *arguments, "--directory", station.directory]
     return subprocess.run(command, capture_output=True, text=True)

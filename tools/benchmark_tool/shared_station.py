@@ -74,7 +74,7 @@ def _create_batch(replica: ApiClient, line_count: int) -> str:
         f"{lines}\r\n--part--\r\n"
     )
     headers = {"Content-Type": "multipart/form-data; boundary=part"}
-    with replica.send_request_ignoring_load("POST", "/v1/files", form.encode(), headers) as reply:
+    with replica.send_request("POST", "/v1/files", form.encode(), headers) as reply:
         check_response_status(reply)
         file_id = json.load(reply)["id"]
     parameters = {"input_file_id": file_id, "endpoint": "/v1/completions"}

@@ -3,7 +3,6 @@
 import http.client
 import json
 import ssl
-import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
@@ -13,7 +12,6 @@ from urllib.parse import urlsplit
 from load_tool.workload import JsonObject
 
 CONNECTION_ERRORS = (OSError, http.client.HTTPException)
-DEMOTION_TEXT = b"the coordinator is demoted, because"
 
 
 class HttpStatusError(http.client.HTTPException):
@@ -61,30 +59,10 @@ class ApiClient:
             with connection.getresponse() as response:
                 yield response
 
-    @contextmanager
-    def send_request_ignoring_load(
-        self,
-        method: str,
-        path: str,
-        body: JsonObject | bytes | None = None,
-        headers: dict[str, str] | None = None,
-        timeout_s: float = 60,
-    ) -> Iterator[http.client.HTTPResponse]:
-        """As `send_request`, but for up to `timeout_s` it repeats a call that gets a 503 from a
-        demoted coordinator. The host's load can starve any coordinator or its store member."""
-        deadline = time.monotonic() + timeout_s
-        while True:
-            with self.send_request(method, path, body, headers, timeout_s) as response:
-                is_demoted = response.status == 503 and DEMOTION_TEXT in response.peek()
-                if not is_demoted or path == "/healthz" or time.monotonic() > deadline:
-                    yield response
-                    return
-            time.sleep(0.1)
-
     def fetch_text(
         self, path: str, method: str = "GET", body: JsonObject | None = None, timeout_s: float = 60
     ) -> str:
-        with self.send_request_ignoring_load(method, path, body, timeout_s=timeout_s) as response:
+        with self.send_request(method, path, body, timeout_s=timeout_s) as response:
             check_response_status(response)
             return response.read().decode()
 
