@@ -32,7 +32,7 @@ A rolling `station update` is killed at one state only, because the station need
 ## Findings
 
 - An interrupted change of addresses [could not be repeated](bugs/repeated-address-change-polls-new-hosts.md) at two of its steps.
-- `upgrade`, killed after its last installation, leaves its drain, [as known](bugs/upgrade-ends-operator-drain.md). The repetition claimed that the drain was from before the upgrade. It now only asks for `codedlm resume`.
+- `upgrade`, killed after its last installation, left its drain, and the repetition claimed that the drain was from before the upgrade. It now [ends that drain](bugs/upgrade-ends-operator-drain.md).
 - A repetition that starts at once can get 409, because the killed command's write commits meanwhile. That is correct, but the test of a station's keys did not expect it. On a loaded machine,
   10 of 12 runs of it had such a conflict.
 - If the directory already has only the new address, a repeated change of addresses takes the path of a recovery, and writes one more generation with the same content.

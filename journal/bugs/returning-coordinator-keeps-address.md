@@ -1,9 +1,14 @@
 # A replaced coordinator's board keeps a static address
 
 - **Found by.** An independent tester of the store (a model).
-- **How it shows.** A board whose operating system has the coordinator's address returns after a spare has taken over. Both answer for that address, and about
-  half of the calls to the successor fail.
-- **Cause.** The agent removes only an address that it has added.
-- **Still open.** Removing the board's only address would cut it off for good, and the network manager can restore it. Give the boards other addresses than the
-  coordinators', or unplug the former board.
-- **Test.** `test_replaced_coordinator_releases_a_static_address` in `tests/boards/test_maintenance_waits.py` is expected to fail.
+- **How it showed.** A board whose operating system has the coordinator's address returned after a spare had taken over. Both answered for that address, and about
+  half of the calls to the successor failed. If the former board had the address first, as after a power cut, the successor never started.
+- **Cause.** The agent removed only an address that it had added.
+- **Fix.** At the coordinator's erasure, the agent saves such an address in `released-address`, and from then on removes it whenever it appears. If no erasure
+  follows within 15 s of the suspension, it removes the address too, and restores it only if the suspension ends and no other machine answers for it.
+- **Rejected.** Removal at the suspension would cut the board off before the reply that permits the erasure. Removal only while another machine answers would block a
+  successor that boots later.
+- **Cost.** A board without a second address is unreachable afterwards. A restored address lacks its routes until the network manager or a reboot adds them. Until the
+  removal, both boards answer for up to 15 s.
+- **Tests.** `test_replaced_coordinator_releases_a_static_address` and `test_replaced_coordinator_releases_a_static_address_that_blocks_its_successor` in
+  `tests/boards/test_maintenance_waits.py`.

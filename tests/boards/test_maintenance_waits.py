@@ -155,6 +155,23 @@ def test_coordinator_with_a_read_only_card_blocks_no_model(network, other_model)
     network.check_answer()
 
 
+def test_device_that_cannot_load_its_shards_fails_no_installation(network, other_model):
+    network.create_station("--devices", 2, "-k", 1, "-f", 0, coordinator_count=1)
+    *_, device = (network.add_board(serial).switch_on() for serial in "abc")
+    network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a")
+    network.wait_for_states()
+    device.switch_off()
+    config_file = device.directory / "device/device.toml"
+    # One byte more than a device needs before any shard.
+    config_file.write_text(f"memory_bytes = 200000001\n{config_file.read_text()}")
+    device.start_program(get_binary_path(), "device", "--config", config_file)
+    network.wait_for_states({"device-1": "rebuilding"})
+    output = network.run_on_station("model", "install", other_model, "--timeout-seconds", 16)
+    assert "device 1 does not serve it yet" in output
+    network.model = other_model
+    network.check_answer()
+
+
 def replace_static_coordinator(network):
     """Returns the broken board, whose only address is that of coordinator 1, and its successor."""
     network.create_station(*ONE_DEVICE, coordinator_count=2)

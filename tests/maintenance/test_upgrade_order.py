@@ -1,5 +1,6 @@
 """`codedlm upgrade` against a mock station, whose nodes can have release 0.5.0."""
 
+import itertools
 import json
 import re
 import subprocess
@@ -281,6 +282,25 @@ def test_held_request_does_not_end_the_drain_while_another_answer_is_read(statio
     station.open_answer_count, station.open_held_answer_count = 2, 1
     with pytest.raises(LoadToolError, match="2 clients wait on it"):
         run_drain(station, "--coordinator", 1)
+
+
+@pytest.mark.parametrize("option", ["--station", "--coordinator=1"])
+def test_drain_outlasts_its_timeout_while_tokens_are_computed(station, option):
+    token_counts = itertools.count(1)
+
+    def handle_call(*call):
+        token_count = next(token_counts)
+        request_count = int(token_count < 30)  # The command polls at most five times a second.
+        return MockStation.handle_call(station, *call) | {
+            "running_requests": request_count,
+            "owned_requests": request_count,
+            "running_tokens": token_count,
+            "awaited_tokens": token_count,
+        }
+
+    station.handle_call = handle_call
+    run_drain(station, option, timeout_seconds=1)
+    assert next(token_counts) > 30
 
 
 def test_upgrade_without_an_outdated_node_ends_no_drain(station, tmp_path):
