@@ -251,7 +251,8 @@ bool Engine::StartAnswerPass(const PassPlan& plan) {
   PassOptions options{.network_wait = devices_.GetExcessRoundTrip()};
   if (lanes.merges_lanes && is_alone && options.network_wait <= lanes.max_merged_network_wait &&
       CountRows(chunks) < 2 * lanes.min_lane_row_count) {
-    options.merge = merger_.TryStartPass(CountRows(chunks), is_beside_prompts);
+    options.merge =
+        merger_.TryStartPass(CountRows(chunks), is_beside_prompts, plan.earliest_answer_start_time);
     if (!options.merge) return true;
   }
   for (const SessionChunk& chunk : chunks) chunk.session->has_had_answer_pass = true;
@@ -281,10 +282,13 @@ bool Engine::HasLateAnswerPass() const {
 
 EngineSnapshot Engine::MakeSnapshot() const {
   EngineSnapshot snapshot{.sessions = sessions_.MakeSnapshots(),
+                          .last_answer_pass_time = last_answer_pass_time_,
+                          .station = sessions_.MeasureStationDemand(),
                           .excess_round_trip = devices_.GetExcessRoundTrip(),
                           .is_computing_slice = slice_server_.GetSession() != nullptr,
                           .max_row_count = options_.tuning.max_pass_row_count,
                           .min_lane_row_count = options_.tuning.lanes.min_lane_row_count};
+  snapshot.station.has_prompt_pass |= !prompts_.IsIdle() || snapshot.is_computing_slice;
   for (const AnswerPipeline& answers : answers_) {
     if (answers.pipeline.IsIdle() || answers.has_takeovers) continue;
     snapshot.answer_pass_progress.push_back(answers.pipeline.GetProgress());
@@ -308,7 +312,10 @@ uint32_t Engine::GetOfferedRowCount() const {
 
 void Engine::EndAnswerPass(const AnswerPipeline& answers, std::vector<SessionChunk> chunks) {
   const Duration time = loop_.GetTime() - answers.start_time;
-  if (!chunks.empty() && answers.is_merged) merger_.EndPass();
+  if (!chunks.empty() && answers.is_merged) {
+    merger_.EndPass();
+    last_answer_pass_time_ = time;
+  }
   // The pass of a few new answers does not show the others' token gap.
   const bool is_typical =
       2 * chunks.size() >= std::max(1U, sessions_.GetLoad().decoding_session_count());

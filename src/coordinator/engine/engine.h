@@ -163,7 +163,8 @@ class Engine final : public Generator, private DeviceObserver {
   StallProbe probe_{options_.codec, sessions_};
   GeneratorCounters counters_;
   Duration decode_pass_time_{};
-  uint64_t progress_tick_ = 0;  // When a pass was last running, or no session was admitted.
+  Duration last_answer_pass_time_{};  // Of a merged pass.
+  uint64_t progress_tick_ = 0;        // When a pass was last running, or no session was admitted.
   bool is_pass_requested_ = false;
   bool is_demoted_ = false;
   PeriodicTimer timer_;

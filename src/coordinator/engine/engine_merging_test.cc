@@ -25,9 +25,9 @@ class EngineMergingTest : public EngineFixture {
     network_.SetOptions({.delay = {300us, 400us}});
   }
 
-  static model::ModelConfig MakeWavefrontConfig() {
+  static model::ModelConfig MakeWavefrontConfig(uint32_t layer_count = 24) {
     model::ModelConfig config = *model::GetPresetConfig("tiny");
-    config.layer_count = 24;
+    config.layer_count = layer_count;
     config.weight_bits = 5;
     config.matrix_precisions.assign(config.GetMatrixCount(), {5, 40});
     return config;
@@ -88,6 +88,7 @@ class EngineMergingTest : public EngineFixture {
   }
 
   const model::GeneratedModel wavefront_model_{MakeWavefrontConfig()};
+  std::optional<model::GeneratedModel> deep_model_;
   std::vector<Request> requests_;
 };
 
@@ -98,6 +99,35 @@ TEST_F(EngineMergingTest, OwnersFallIntoStepAndAskForTheSameTiles) {
   ExpectMergedPasses();
   ExpectReferenceAnswers();
   EXPECT_THAT(accused_slots_, IsEmpty());
+}
+
+TEST_F(EngineMergingTest, AnswersArePacedTogetherWhileOtherUsersWaitForPrompts) {
+  model_ = deep_model_.emplace(MakeWavefrontConfig(48)).GetModel();
+  tuning_.max_pass_row_count = 2;
+  StartStation();
+  for (uint32_t owner = 0; owner < kEngineCount; ++owner) {
+    const std::string id = fmt::format("answer{}", owner);
+    StartJob(owner, id, MakePrompt(owner, 1), 14, id);
+  }
+  WaitForTokens("answer0", 3);
+  const Duration usual_gap = MeasureLargestGap("answer0", 1);
+  for (const std::string id : {"prompt0", "prompt1", "prompt2"})
+    StartJob(2, id, MakePrompt(jobs_.size(), 40), 1, id);
+  WaitForTokens("answer0", 6);
+  const Duration paced_gap = MeasureLargestGap("answer0", 2);
+  EXPECT_GT(paced_gap, 3 * usual_gap);
+  EXPECT_LT(paced_gap, 5 * usual_gap);
+  scheduler_.RunFor(usual_gap / 10);
+  // The other owners have just ended the same merged pass.
+  const auto expected_answers = answers_;
+  scheduler_.RunFor(2 * usual_gap);
+  EXPECT_EQ(answers_, expected_answers);
+
+  engines_[2]->engine.StopJob("prompt2");
+  jobs_.erase("prompt2");
+  WaitForTokens("answer0", 10);
+  EXPECT_LT(MeasureLargestGap("answer0", 2), 2 * usual_gap);
+  ExpectReferenceAnswers();
 }
 
 TEST_F(EngineMergingTest, PausedOwnerDelaysTheOthersByAFractionOfOnePassAndRejoins) {

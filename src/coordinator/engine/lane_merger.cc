@@ -41,11 +41,13 @@ LaneMerger::LaneMerger(EventLoop& loop, CoordinatorLinks& peers, const DeviceTim
   links_.AddObserver(*this);
 }
 
-std::optional<MergePlan> LaneMerger::TryStartPass(uint32_t row_count, bool is_beside_prompts) {
+std::optional<MergePlan> LaneMerger::TryStartPass(uint32_t row_count, bool is_beside_prompts,
+                                                  TimePoint earliest_start_time) {
   const TimePoint now = loop_.GetTime();
   const bool was_waiting = std::exchange(state_, State::kWaiting) == State::kWaiting;
   if (!was_waiting) {
     state_time_ = now;
+    is_wait_paced_ = false;
     wait_deadline_ = now + budget_.GetBalance(now, ScaleDuration(pass_time_, kMaxWaitPassFraction));
     // All members must plan from the same figures, so these do not change during the wait.
     notice_.set_row_count(row_count);
@@ -58,13 +60,16 @@ std::optional<MergePlan> LaneMerger::TryStartPass(uint32_t row_count, bool is_be
     }
     notice_.set_parity_cost(static_cast<float>(timings_.GetParityCost()));
   }
-  if (const TimePoint end_time = FindWaitEnd(); now < end_time) {
-    if (!was_waiting) SendNotice(Duration::zero(), true);
+  if (HasPeerJustStarted()) earliest_start_time = {};
+  is_wait_paced_ |= now < earliest_start_time;
+  if (const TimePoint end_time = std::max(FindWaitEnd(), earliest_start_time); now < end_time) {
+    if (!was_waiting || now - notice_time_ >= kTickPeriod / 2) SendNotice(Duration::zero(), true);
     if (std::exchange(timer_time_, end_time) != end_time)
       loop_.ScheduleTask(end_time - now, guard_.WrapCallback([this] { on_wake_(); }));
     return std::nullopt;
   }
-  budget_.RecordWait(now, now - std::exchange(state_time_, now));
+  if (!is_wait_paced_) budget_.RecordWait(now, now - state_time_);
+  state_time_ = now;
   state_ = State::kRunning;
   for (Peer& peer : peers_) peer.was_in_last_pass = IsAtStart(peer);
   SendNotice(std::max<Duration>(pass_time_, microseconds(1)), true);
@@ -118,6 +123,12 @@ bool LaneMerger::IsAtStart(const Peer& peer) const {
              (peer.notice.remaining_microseconds() == 0 ? kNoticeLifetime : kStartWindow);
 }
 
+bool LaneMerger::HasPeerJustStarted() const {
+  return std::ranges::any_of(peers_, [this](const Peer& peer) {
+    return IsAtStart(peer) && peer.notice.remaining_microseconds() > 0;
+  });
+}
+
 TimePoint LaneMerger::FindWaitEnd() const {
   const Duration lateness = ScaleDuration(pass_time_, kLatenessPassFraction);
   TimePoint end_time;
@@ -161,6 +172,7 @@ void LaneMerger::SendNotice(Duration remaining_time, bool is_at_start) {
   notice_.set_pass_microseconds(pass_time_ / microseconds(1));
   notice_.set_remaining_microseconds(remaining_time / microseconds(1));
   notice_.set_is_at_start(is_at_start);
+  notice_time_ = loop_.GetTime();
   proto::CacheExchangeMessage message;
   *message.mutable_pass_notice() = notice_;
   for (uint32_t peer = 0; peer < peers_.size(); ++peer) {

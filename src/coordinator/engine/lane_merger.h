@@ -23,7 +23,9 @@ class LaneMerger final : private CoordinatorObserver {
              uint32_t device_count, std::function<void()> on_wake);
 
   // Returns the plan of a pass that must start now, or nullopt while a peer is worth waiting for.
-  std::optional<MergePlan> TryStartPass(uint32_t row_count, bool is_beside_prompts);
+  // Before `earliest_start_time`, the pass starts only together with a peer's.
+  std::optional<MergePlan> TryStartPass(uint32_t row_count, bool is_beside_prompts,
+                                        TimePoint earliest_start_time);
   // Call regularly during that pass, with the fraction of the model that it has reached.
   void ReportProgress(double progress);
   // Call if that pass has completed.
@@ -49,6 +51,7 @@ class LaneMerger final : private CoordinatorObserver {
   bool HasSimilarPassTime(const Peer& peer) const;
   // Returns whether the peer waits for the others, or has only just started a pass.
   bool IsAtStart(const Peer& peer) const;
+  bool HasPeerJustStarted() const;
   // Returns until when the running peers are worth waiting for.
   TimePoint FindWaitEnd() const;
   MergePlan MakePlan() const;
@@ -62,6 +65,8 @@ class LaneMerger final : private CoordinatorObserver {
   std::vector<Peer> peers_;
   State state_ = State::kWithdrawn;
   proto::PassNotice notice_;  // The last one sent.
+  TimePoint notice_time_;
+  bool is_wait_paced_ = false;  // The current wait has included one for `earliest_start_time`.
   HoldBudget budget_;
   TimePoint state_time_;  // When the wait or the pass began.
   TimePoint wait_deadline_;

@@ -21,6 +21,19 @@ constexpr double kToleratedLag = 0.05;
 // A longer prompt would slow the answers for minutes, so it gets one lane beside them.
 constexpr uint32_t kMaxShortPromptRowCount = 2048;
 
+// journal/answer-pacing.md has the measurements behind these values.
+
+// The token gap of paced answers. The delay's limit keeps a gap with a late pass below 3 s.
+constexpr Duration kPacedTokenGap = std::chrono::milliseconds(1900);
+constexpr Duration kMaxPacingDelay = std::chrono::milliseconds(1000);
+constexpr int kMaxPacingDelayPassCount = 3;
+// Delays between shorter passes would save the prompts too little time.
+constexpr Duration kMinPacedPassTime = std::chrono::milliseconds(150);
+// A longer answer is not paced, so the end of one burst does not wait for the prompts of the next.
+constexpr uint32_t kMaxPacedTokenCount = 64;
+constexpr uint32_t kMinWaitingUserCount = 3;
+constexpr uint32_t kMaxAnswersPerWaitingUser = 4;
+
 bool IsAnswer(const SessionSnapshot& session) {
   return session.answer_token_count > 0 && session.pending_row_count <= kMaxAnswerRowCount;
 }
@@ -57,6 +70,28 @@ PromptLimits ChoosePromptLimits(const EngineSnapshot& snapshot, const SessionSna
                            ? std::min(row_count, snapshot.min_lane_row_count)
                            : row_count,
           .busy_peer_row_count = busy_row_count};
+}
+
+// Each answer pass reads all shards for a few rows, which delays every waiting prompt.
+TimePoint ChooseEarliestAnswerStart(const EngineSnapshot& snapshot, const PassPlan& plan) {
+  const auto [answer_count, user_count, has_running_prompts] = snapshot.station;
+  const bool has_prompt_pass = has_running_prompts || !plan.prompts.empty();
+  const uint32_t waiting_user_count = user_count - std::min(user_count, answer_count);
+  const Duration pass_time = snapshot.last_answer_pass_time;
+  if (plan.answers.empty() || !has_prompt_pass || waiting_user_count < kMinWaitingUserCount ||
+      answer_count > kMaxAnswersPerWaitingUser * waiting_user_count ||
+      pass_time < kMinPacedPassTime) {
+    return {};
+  }
+  TimePoint oldest_token_time = TimePoint::max();
+  for (const size_t index : plan.answers) {
+    const SessionSnapshot& session = snapshot.sessions[index];
+    const bool has_token_from_this_owner = session.last_token_time > session.admission_time;
+    if (!has_token_from_this_owner || session.answer_token_count > kMaxPacedTokenCount) return {};
+    oldest_token_time = std::min(oldest_token_time, session.last_token_time);
+  }
+  return oldest_token_time + std::min({kPacedTokenGap - pass_time, kMaxPacingDelay,
+                                       kMaxPacingDelayPassCount * pass_time});
 }
 
 }  // namespace
@@ -116,6 +151,7 @@ PassPlan PlanPasses(const EngineSnapshot& snapshot) {
   // The progress clock of a decoding session runs while it waits, so those sessions take turns.
   std::ranges::stable_sort(plan.answers, {},
                            [&](size_t index) { return sessions[index].last_token_time; });
+  plan.earliest_answer_start_time = ChooseEarliestAnswerStart(snapshot, plan);
   return plan;
 }
 

@@ -26,11 +26,20 @@ struct SessionSnapshot {
   bool has_had_prompt_pass = false;
 };
 
+// Of all owners together.
+struct StationDemand {
+  uint32_t answer_count = 0;
+  uint32_t user_count = 0;  // With a foreground session.
+  bool has_prompt_pass = false;
+};
+
 struct EngineSnapshot {
   std::vector<SessionSnapshot> sessions;
   // The fraction of the model that each running answer pass has completed.
   std::vector<double> answer_pass_progress;
   Duration answer_pass_age{};  // Of the oldest one.
+  Duration last_answer_pass_time{};
+  StationDemand station;
   Duration excess_round_trip{};
   bool is_computing_slice = false;  // For another owner.
   uint32_t max_row_count = 0;       // Of any pass.
@@ -50,6 +59,8 @@ struct PromptLimits {
 // What to start, if a pipeline is free for it. Sessions are indexes into the snapshot.
 struct PassPlan {
   std::vector<size_t> answers;
+  // A merged pass of the answers leaves the devices to the prompts until then.
+  TimePoint earliest_answer_start_time;
   // The running answer passes are abandoned first, so that their sessions join these.
   bool restarts_answer_passes = false;
   // Both lists are in the order in which they fill their rows. A takeover lacks too many rows to

@@ -30,6 +30,48 @@ class PassPlannerTest : public ::testing::Test {
   EngineSnapshot snapshot_{.max_row_count = 64, .min_lane_row_count = 16};
 };
 
+TEST_F(PassPlannerTest, PacesAnswersByTheLastPassTime) {
+  AddAnswer();
+  snapshot_.station = {.answer_count = 1, .user_count = 4, .has_prompt_pass = true};
+  for (const auto& [pass_time, expected_delay] :
+       {std::pair(200ms, 600ms), std::pair(700ms, 1000ms), std::pair(1400ms, 500ms)}) {
+    snapshot_.last_answer_pass_time = pass_time;
+    EXPECT_EQ(GetPlan().earliest_answer_start_time, TimePoint(20s + expected_delay));
+  }
+  snapshot_.last_answer_pass_time = 100ms;
+  EXPECT_EQ(GetPlan().earliest_answer_start_time, TimePoint());
+}
+
+TEST_F(PassPlannerTest, PacesAnswersOnlyWhileEnoughUsersWaitForRunningPrompts) {
+  AddAnswer();
+  snapshot_.last_answer_pass_time = 700ms;
+  const auto is_paced = [&](const StationDemand& station) {
+    snapshot_.station = station;
+    return GetPlan().earliest_answer_start_time != TimePoint();
+  };
+  EXPECT_TRUE(is_paced({.answer_count = 20, .user_count = 25, .has_prompt_pass = true}));
+  EXPECT_FALSE(is_paced({.answer_count = 21, .user_count = 25, .has_prompt_pass = true}));
+  EXPECT_FALSE(is_paced({.answer_count = 1, .user_count = 3, .has_prompt_pass = true}));
+  EXPECT_FALSE(is_paced({.answer_count = 9, .user_count = 1, .has_prompt_pass = true}));
+  EXPECT_FALSE(is_paced({.answer_count = 1, .user_count = 25, .has_prompt_pass = false}));
+}
+
+TEST_F(PassPlannerTest, PacesNoFirstTokenArrivalOrLongAnswer) {
+  AddAnswer();
+  snapshot_.last_answer_pass_time = 700ms;
+  snapshot_.station = {.answer_count = 2, .user_count = 25, .has_prompt_pass = true};
+  AddAnswer(64);
+  EXPECT_EQ(GetPlan().earliest_answer_start_time, TimePoint(21s));
+  snapshot_.sessions.back().answer_token_count = 65;
+  EXPECT_EQ(GetPlan().earliest_answer_start_time, TimePoint());
+  snapshot_.sessions.pop_back();
+  AddAnswer().admission_time = TimePoint(20s);
+  EXPECT_EQ(GetPlan().earliest_answer_start_time, TimePoint());
+  snapshot_.sessions.pop_back();
+  AddPrompt(1);
+  EXPECT_EQ(GetPlan().earliest_answer_start_time, TimePoint());
+}
+
 TEST_F(PassPlannerTest, OrdersPromptsByRankAfterSessionsThatLostTheirCache) {
   AddPrompt(300);
   AddPrompt(100);

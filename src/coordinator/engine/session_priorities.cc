@@ -1,6 +1,7 @@
 // The methods of SessionTable that pause background sessions and divide passes among users.
 
 #include <algorithm>
+#include <set>
 
 #include "coordinator/engine/session_table.h"
 #include "coordinator/engine/stall_probe.h"
@@ -34,6 +35,22 @@ std::vector<uint32_t> SessionTable::ListForegroundScopes() const {
       load.mutable_foreground_scopes()->MergeFrom(peer_load->foreground_scopes());
   }
   return {load.foreground_scopes().begin(), load.foreground_scopes().end()};
+}
+
+StationDemand SessionTable::MeasureStationDemand() const {
+  const std::vector<uint32_t> scopes = ListForegroundScopes();
+  StationDemand demand{
+      .answer_count = GetLoad().decoding_session_count(),
+      .user_count = static_cast<uint32_t>(std::set(scopes.begin(), scopes.end()).size())};
+  for (uint32_t peer = 0; peer < peers_.GetCoordinatorCount(); ++peer) {
+    if (!peers_.IsResponsive(peer)) continue;
+    const proto::CoordinatorLoad& load = peers_.GetCoordinatorLoad(peer);
+    demand.answer_count += load.decoding_session_count();
+    // An owner offers no rows for slices during a pass of its own prompts.
+    demand.has_prompt_pass |=
+        load.offered_row_count() == 0 && load.session_count() > load.decoding_session_count();
+  }
+  return demand;
 }
 
 // All owners use the same devices, so a foreground session of any of them pauses these.

@@ -63,6 +63,8 @@ class SessionTable {
   // Removes each prompt from `plan` that can copy the tail of its shared prefix from an earlier one
   // after the pass.
   void DeferDuplicateTails(PassPlan& plan) const;
+  // `has_prompt_pass` of the result covers only the peers.
+  StationDemand MeasureStationDemand() const;
   bool IsBackgroundPaused() const { return is_background_paused_; }
   const SessionList& GetAdmittedSessions() const { return admitted_; }
   std::vector<const CachedSequence*> ListSequences() const;
