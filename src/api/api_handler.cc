@@ -162,7 +162,7 @@ bool ApiHandler::WorksWithoutStore(const net::HttpRequest& request) const {
 Status ApiHandler::CheckStoreWitnesses(const net::HttpRequest& request) const {
   const station::CoordinatorConfig& config = context_.options.config;
   const auto& check_witnesses = context_.options.check_store_witnesses;
-  if (check_witnesses(config.data_shard_count + config.max_faulty_count).IsOk() ||
+  if (check_witnesses(config.data_shard_count + config.max_faulty_count, 0).IsOk() ||
       FindUser(request) == kAdministratorUser) {
     return {};
   }

@@ -174,7 +174,7 @@ class ApiHandlerTest : public ::testing::Test {
       log_,
       {.models = &models_,
        .is_administrator_key = [this](std::string_view key) { return key == administrator_key_; },
-       .check_store_witnesses = [this](uint32_t) { return witness_status_; }}};
+       .check_store_witnesses = [this](uint32_t, uint32_t) { return witness_status_; }}};
   std::shared_ptr<coordinator::RequestRecord> record_ =
       std::make_shared<coordinator::RequestRecord>(
           coordinator::RequestRecord{.id = "id", .state = coordinator::RequestState::kRunning});
@@ -434,8 +434,8 @@ TEST_F(ApiHandlerTest, ExcludedLiarsNeedNotConfirmTheStore) {
   ApiOptions options{.models = &models_, .is_administrator_key = [](auto) { return false; }};
   options.config.data_shard_count = 6;
   options.config.max_faulty_count = 2;
-  options.check_store_witnesses = [this](uint32_t count) {
-    return count <= 7 ? Status() : store_error_;
+  options.check_store_witnesses = [this](uint32_t count, uint32_t excluded_slots) {
+    return count <= 7 && excluded_slots == 1 ? Status() : store_error_;
   };
   ApiHandler handler(loop_, worker_, log_, options);
   ON_CALL(log_, FindApiKey).WillByDefault(Return(coordinator::ApiKeyRecord{.user = "u"}));

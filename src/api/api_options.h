@@ -43,9 +43,8 @@ struct ApiOptions {
   // As SpecReplica::IsAdministratorKey. ApiServer sets it.
   std::function<bool(std::string_view key)> is_administrator_key;
   // As EtcdStore::CheckWitnesses.
-  std::function<Status(uint32_t required_count)> check_store_witnesses = [](uint32_t) {
-    return Status();
-  };
+  std::function<Status(uint32_t required_count, uint32_t excluded_slots)> check_store_witnesses =
+      [](uint32_t, uint32_t) { return Status(); };
   // As EtcdStore::IdentifyLoss.
   std::function<Result<int64_t>()> identify_store_loss;
   // As EtcdStore::AcceptLoss.

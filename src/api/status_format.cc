@@ -143,14 +143,19 @@ std::string GetCoordinatorUrl(const station::CoordinatorConfig& config, uint32_t
   return net::FormatServerUrl({config.use_https, {address.host, address.api_port}});
 }
 
-// A station that has re-encoded or has excluded its liars answers with fewer devices.
+// A station that has re-encoded or has excluded its liars answers with fewer devices. A liar can
+// hide its record, so its answer must not count once it has lowered that number.
 Status CheckStoreConfirmation(const ApiOptions& options, const coordinator::StationStatus& status) {
   const station::CoordinatorConfig& config = options.config;
-  const auto excluded_count = static_cast<uint32_t>(
-      std::ranges::count_if(status.slots, [](const auto& slot) { return slot.is_excluded; }));
+  coding::SlotMask excluded_slots = 0;
+  for (uint32_t slot = 0; slot < status.slots.size(); ++slot) {
+    if (status.slots[slot].is_excluded) excluded_slots |= coding::MakeSlotMask(slot);
+  }
+  const uint32_t excluded_count = coding::CountSlots(excluded_slots);
   return options.check_store_witnesses(
       status.maintenance.GetDataShardCount(config.device_count, config.data_shard_count) +
-      config.max_faulty_count - std::min(config.max_faulty_count, excluded_count));
+          config.max_faulty_count - std::min(config.max_faulty_count, excluded_count),
+      excluded_slots);
 }
 
 coordinator::StationHealth AssessHealth(const ApiOptions& options,

@@ -224,7 +224,7 @@ TEST_F(EpochChangeTest, WriteOfReplacedDisksAfterAcceptLossWithoutDevicesIsNotDi
   ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(0).AcceptLoss().IsOk(); }));
   ASSERT_TRUE(RetryUntilSuccess(
       [&] { return GetMarkerEpoch(MemberDirectory(GetDisk(0)).ReadStoredMarker().marker()) > 0; }));
-  EXPECT_FALSE(GetStore(0).CheckWitnesses(10).IsOk());
+  EXPECT_FALSE(GetStore(0).CheckWitnesses(10, 0).IsOk());
   StopAll();
   online_device_count_ = device_count;
   for (const uint32_t id : {1, 2}) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <bitset>
 #include <optional>
 #include <utility>
@@ -202,9 +203,9 @@ class SupervisedEtcdStore final : public EtcdStore {
     return supervisor_ ? supervisor_->IdentifyLoss() : MakeNonVoterError();
   }
 
-  Status CheckWitnesses(uint32_t required_count) const override {
+  Status CheckWitnesses(uint32_t required_count, uint32_t excluded_slots) const override {
     if (!unconfirmed_marker_) return {};
-    const uint32_t count = witnesses_.CountAnsweredDevices();
+    const uint32_t count = std::popcount(witnesses_.GetAnsweredSlots() & ~excluded_slots);
     const Marker record =
         witnesses_.FindHighestRecord(GetMarkerEpoch(*unconfirmed_marker_), epoch_);
     if (required_count < options_.data_shard_count + options_.max_faulty_count &&

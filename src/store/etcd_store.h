@@ -47,8 +47,9 @@ class EtcdStore : public KeyValueStore {
 
   // Returns kUnavailable after a start or an accepted loss that too few devices have confirmed,
   // because the content may then lack acknowledged writes. `required_count` is the number of
-  // devices with which the station computes. If it is below k + f, that many answers are enough.
-  virtual Status CheckWitnesses(uint32_t required_count) const = 0;
+  // devices with which the station computes. If it is below k + f, that many answers are enough,
+  // from devices without a bit in `excluded_slots`.
+  virtual Status CheckWitnesses(uint32_t required_count, uint32_t excluded_slots) const = 0;
 
   // Takes each coordinator's generation, by id, from the store's current content. A voter saves
   // them, because a replaced board can keep its successor from joining, and so the store from

@@ -209,10 +209,22 @@ TEST_F(MemberTrustTest, RestoredBackupIsNeverConfirmedByTheDevices) {
   StartAll();
   for (uint32_t id = 0; id < 3; ++id) ASSERT_TRUE(WaitForAccess(id));
   const PeriodicTimer timer(loop_, std::chrono::milliseconds(1), [&] {
-    for (uint32_t id = 0; id < 3; ++id) EXPECT_FALSE(GetStore(id).CheckWitnesses(3).IsOk());
+    for (uint32_t id = 0; id < 3; ++id) EXPECT_FALSE(GetStore(id).CheckWitnesses(3, 0).IsOk());
   });
   online_device_count_ = device_count;
   ExpectLossReport();
+}
+
+TEST_F(MemberTrustTest, KnownIssueLowerKConfirmsARestoredBackupButExcludedLiarsDoNot) {
+  RestoreBackup();
+  // Slots 0 and 1 hide their records. The next k - 1 = 7 have missed the write, as a quorum allows.
+  online_device_count_ = 9;
+  for (uint32_t slot = 0; slot < online_device_count_; ++slot) device_records_.erase(slot);
+  StartAll();
+  ASSERT_TRUE(WaitForAccess(0));
+  EXPECT_THAT(GetStore(0).CheckWitnesses(8, 0b11).GetMessage(), ::testing::HasSubstr("7 of"));
+  // Known issue: a backup from a time with k = 1 needs 3 answers, which can all be such devices.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(GetStore(0).CheckWitnesses(3, 0).IsOk()), "CheckWitnesses");
 }
 
 TEST_F(MemberTrustTest, StartWithoutDevicesIsConfirmedByThoseThatTheStationComputesWith) {
@@ -222,12 +234,12 @@ TEST_F(MemberTrustTest, StartWithoutDevicesIsConfirmedByThoseThatTheStationCompu
   const uint32_t device_count = std::exchange(online_device_count_, 0);
   StartAll();
   ASSERT_TRUE(WaitForAccess(0));
-  EXPECT_THAT(GetStore(0).CheckWitnesses(3).GetMessage(), ::testing::HasSubstr("0 of"));
+  EXPECT_THAT(GetStore(0).CheckWitnesses(3, 0).GetMessage(), ::testing::HasSubstr("0 of"));
   online_device_count_ = 3;  // With k = 1 and f = 2.
-  EXPECT_TRUE(RetryUntilSuccess([&] { return GetStore(0).CheckWitnesses(3).IsOk(); }));
-  EXPECT_FALSE(GetStore(0).CheckWitnesses(10).IsOk());
+  EXPECT_TRUE(RetryUntilSuccess([&] { return GetStore(0).CheckWitnesses(3, 0).IsOk(); }));
+  EXPECT_FALSE(GetStore(0).CheckWitnesses(10, 0).IsOk());
   online_device_count_ = device_count;
-  EXPECT_TRUE(RetryUntilSuccess([&] { return GetStore(0).CheckWitnesses(10).IsOk(); }));
+  EXPECT_TRUE(RetryUntilSuccess([&] { return GetStore(0).CheckWitnesses(10, 0).IsOk(); }));
 }
 
 // Tokens are delivered like these writes, for which nobody calls ProtectRevision.

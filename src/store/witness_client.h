@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bit>
 #include <functional>
 #include <map>
 #include <optional>
@@ -51,7 +50,7 @@ class WitnessClient {
 
   // Whether k + f devices have answered since this client was created, or since RestartRead.
   bool HasReadQuorum() const;
-  uint32_t CountAnsweredDevices() const { return std::popcount(answered_mask_); }  // Of that read.
+  uint32_t GetAnsweredSlots() const { return answered_mask_; }  // A bit for each, in that read.
   // The highest record in the answers up to the read quorum, after RebaseMarker, or 0. With that
   // quorum, it includes every marker that any coordinator had confirmed when that read started.
   Marker FindHighestRecord(uint32_t base_epoch, uint32_t last_epoch) const;
