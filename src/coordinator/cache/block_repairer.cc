@@ -47,28 +47,45 @@ std::vector<uint32_t> BlockRepairer::CountMissingBlocks() const {
 
 void BlockRepairer::RepairNextResidentBlock(std::span<const CachedSequence* const> sequences) {
   if (!repairs_.empty()) return;
-  for (const CachedSequence* sequence : sequences) {
-    for (const BlockPin& block : sequence->GetBlocks()) {
-      if (block->values == nullptr || SelectRepairSlots(*block) == 0) continue;
-      const bool is_urgent = cache_.IsWriteBackFull() && !cache_.IsStored(*block);
-      if (allowance_bytes_ > 0 || is_urgent) return QueueRepair(*block, block->values);
+  const auto start_repair = [&](uint64_t end_tick) {
+    for (const CachedSequence* sequence : sequences) {
+      for (const BlockPin& block : sequence->GetBlocks()) {
+        if (block->values == nullptr || SelectRepairSlots(*block) == 0) continue;
+        const bool is_urgent = cache_.IsWriteBackFull() && !cache_.IsStored(*block);
+        if (!is_urgent && block->write_tick >= end_tick) continue;
+        QueueRepair(*block, block->values);
+        return true;
+      }
     }
-  }
+    return false;
+  };
+  allowance_bytes_ > 0 ? ContinueSweep(resident_sweep_tick_, start_repair)
+                       : static_cast<void>(start_repair(0));
+}
+
+void BlockRepairer::ContinueSweep(uint64_t& sweep_tick,
+                                  const std::function<bool(uint64_t end_tick)>& start_repair) {
+  if (start_repair(sweep_tick)) return;
+  sweep_tick = devices_.GetTick() + 1;
+  start_repair(sweep_tick);
+}
+
+bool BlockRepairer::TryStartFetchRepair(std::span<const CachedSequence* const> sequences,
+                                        bool is_background, uint64_t end_tick) {
+  const auto needs_repair = [&](const CacheBlock& block) {
+    return block.write_tick < end_tick && cache_.GetMissingSlots(block) != 0 &&
+           std::ranges::find(repairs_, block.name, &Repair::name) == repairs_.end();
+  };
+  return std::any_of(sequences.begin(), sequences.end(), [&](const CachedSequence* sequence) {
+    const std::optional<coding::SlotMask> common_slots = sequence->FindCommonSlots();
+    return common_slots && (is_background || !devices_.HasQuorum(*common_slots)) &&
+           TryStartLoad(*sequence, GetFetchBlockCount(cache_.GetLayout()), is_background,
+                        needs_repair);
+  });
 }
 
 void BlockRepairer::ContinueLoading(std::span<const CachedSequence* const> sequences) {
   const size_t max_count = GetFetchBlockCount(cache_.GetLayout());
-  const auto needs_repair = [&](const CacheBlock& block) {
-    return cache_.GetMissingSlots(block) != 0 &&
-           std::ranges::find(repairs_, block.name, &Repair::name) == repairs_.end();
-  };
-  const auto start_repair = [&](bool is_background) {
-    return std::any_of(sequences.begin(), sequences.end(), [&](const CachedSequence* sequence) {
-      const std::optional<coding::SlotMask> common_slots = sequence->FindCommonSlots();
-      return common_slots && (is_background || !devices_.HasQuorum(*common_slots)) &&
-             TryStartLoad(*sequence, max_count, is_background, needs_repair);
-    });
-  };
   const auto start_promotion = [&] {
     uint64_t free_bytes = cache_.GetFreeResidentBytes();
     const auto reserve_room = [&](const CacheBlock& block) {
@@ -86,9 +103,11 @@ void BlockRepairer::ContinueLoading(std::span<const CachedSequence* const> seque
   const bool is_replaceable = !load_ || load_->is_background;
   const bool is_between_rounds = !load_ || load_->active_round_count == 0;
   // The repairs of an earlier load hold its values, which no budget counts.
-  if (is_replaceable && repairs_.size() <= 1 && !start_repair(false) && is_between_rounds &&
+  if (is_replaceable && repairs_.size() <= 1 &&
+      !TryStartFetchRepair(sequences, false, UINT64_MAX) && is_between_rounds &&
       !start_promotion() && !load_) {
-    start_repair(true);
+    ContinueSweep(fetch_sweep_tick_,
+                  std::bind_front(&BlockRepairer::TryStartFetchRepair, this, sequences, true));
   }
   if (load_) FetchNextLayers();
 }

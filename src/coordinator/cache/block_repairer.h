@@ -51,6 +51,13 @@ class BlockRepairer {
   };
 
   void RepairNextResidentBlock(std::span<const CachedSequence* const> sequences);
+  // Rate-limited repairs visit each block once before they return to the first, so that a device
+  // which keeps losing its shares starves no other. `start_repair` starts one of a block that was
+  // last written before `end_tick`, or returns false.
+  void ContinueSweep(uint64_t& sweep_tick,
+                     const std::function<bool(uint64_t end_tick)>& start_repair);
+  bool TryStartFetchRepair(std::span<const CachedSequence* const> sequences, bool is_background,
+                           uint64_t end_tick);
   void ContinueLoading(std::span<const CachedSequence* const> sequences);
   // Starts a load of up to `max_block_count` non-resident blocks that satisfy `is_selected`.
   bool TryStartLoad(const CachedSequence& sequence, size_t max_block_count, bool is_background,
@@ -75,6 +82,8 @@ class BlockRepairer {
   int64_t bytes_per_tick_;
   SequenceSource get_sequences_;
   int64_t allowance_bytes_ = 0;  // A token bucket; negative after a large transfer.
+  uint64_t resident_sweep_tick_ = 0;
+  uint64_t fetch_sweep_tick_ = 0;
   std::optional<Load> load_;
   std::deque<Repair> repairs_;  // The first one is being encoded.
   uint64_t repaired_share_count_ = 0;

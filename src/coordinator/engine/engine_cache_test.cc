@@ -267,6 +267,21 @@ TEST_F(EngineCacheTest, RepairKeepsToItsRate) {
   ExpectReferenceAnswers();
 }
 
+TEST_F(EngineCacheTest, DeviceThatKeepsRestartingDoesNotStarveTheRepairOfAnother) {
+  tuning_.repair_bytes_per_second = 4000;
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, 1000), 7000);
+  WaitForTokens("job", 1);
+  for (auto& [slot, node] : devices_) node->faults.SetConfig({.throttle = {1, 200, 200}});
+  StartDevice(1);
+  const PeriodicTimer timer(engines_[0]->loop, seconds(2), [&] { StartDevice(0); });
+  scheduler_.RunFor(seconds(1));
+  const auto is_repaired = [&] { return engines_[0]->status.devices[1].missing_block_count == 0; };
+  ASSERT_FALSE(is_repaired());
+  // It takes 6.5 s alone, and each block now has two shares to send.
+  EXPECT_TRUE(scheduler_.RunUntil(is_repaired, seconds(20)));
+}
+
 TEST_F(EngineCacheTest, RecomputesAfterEveryDeviceRestarts) {
   StartStation();
   StartJob(0, "job", MakePrompt(1, 200), 40);
