@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint64_t kWriteTimeoutTicks = ConvertToTicks(std::chrono::seconds(5));
 constexpr uint64_t kMaxWriteTimeoutTicks = 128 * kWriteTimeoutTicks;
+constexpr uint32_t kMaxDeferralCount = 16;
 
 bool IsPinned(const CacheBlock& block) {
   return block.session_pin_count + block.standby_pin_count > 0;
@@ -215,9 +216,31 @@ coding::SlotMask BlockCache::GetMissingSlots(const CacheBlock& block) const {
   return missing == 0 ? 0 : missing & devices_.GetSynchronizedSlots(block.retain_tick);
 }
 
+bool BlockCache::DeferFailure(std::span<CacheBlock* const> blocks, coding::SlotMask candidate_slots,
+                              coding::SlotMask failed_slots) {
+  const auto loaded = std::ranges::find_if(
+      blocks, [](const CacheBlock* block) { return block->disk.answered_slots != 0; });
+  if (loaded == blocks.end() || !devices_.HasQuorum(failed_slots)) return false;
+  const coding::SlotMask other_slots = devices_.GetUsableSlots() & ~candidate_slots;
+  coding::SlotMask expected_slots = other_slots;
+  for (const CacheBlock* block : blocks)
+    expected_slots &= block->stored_slots | GetLoadableSlots(*block);
+  // The count bounds the rounds that a device can cause by revoking and repeating its reports.
+  if ((expected_slots == 0 && devices_.IsSettled()) ||
+      ++(*loaded)->disk.deferral_count > kMaxDeferralCount) {
+    return false;
+  }
+  for (CacheBlock* block : blocks) {
+    if ((block->stored_slots & other_slots) == 0)
+      block->disk.deferred_slots |= std::exchange(block->stored_slots, 0);
+  }
+  return true;
+}
+
 bool BlockCache::IsLost(const CacheBlock& block) const {
   if (block.is_retired || IsRevoked(block.provenance)) return true;
   if (block.values != nullptr || IsStored(block)) return false;
+  if (block.disk.deferred_slots != 0 && GetLoadableSlots(block) != 0) return false;
   const coding::SlotMask lacking_slots = devices_.GetSynchronizedSlots(block.retain_tick) &
                                          ~block.stored_slots & ~GetLoadableSlots(block);
   return !devices_.HasQuorum(~lacking_slots) && devices_.IsSettled();
@@ -269,6 +292,7 @@ void BlockCache::OnDeviceDisconnected(uint32_t slot) {
   writer_.DropSlot(slot);
   for (auto& [name, block] : blocks_) {
     block.stored_slots &= ~coding::MakeSlotMask(slot);
+    block.disk.deferred_slots &= ~coding::MakeSlotMask(slot);
     block.written_slots &= ~coding::MakeSlotMask(slot);
   }
 }
@@ -277,8 +301,10 @@ void BlockCache::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mess
                                  const SharedBytes& /*payload*/) {
   for (const Digest& name : protocol::SplitBlockNames(message.evicted_blocks().names())
                                 .value_or(std::vector<Digest>())) {
-    if (CacheBlock* block = FindByStorageName(name))
+    if (CacheBlock* block = FindByStorageName(name)) {
       block->stored_slots &= ~coding::MakeSlotMask(slot);
+      block->disk.deferred_slots &= ~coding::MakeSlotMask(slot);
+    }
   }
   if (!message.has_stored_blocks()) return;
   bool has_new_candidate = false;
@@ -289,7 +315,8 @@ void BlockCache::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mess
     const bool was_evictable = IsEvictable(*block);
     if (coding::HasSlot(block->written_slots, slot))
       block->acknowledgement_tick = devices_.GetTick();
-    block->stored_slots |= coding::MakeSlotMask(slot);
+    block->stored_slots |=
+        coding::MakeSlotMask(slot) | std::exchange(block->disk.deferred_slots, 0);
     block->written_slots &= ~coding::MakeSlotMask(slot);
     has_new_candidate |= !was_evictable && IsEvictable(*block);
   }

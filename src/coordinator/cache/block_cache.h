@@ -30,6 +30,10 @@ struct BlockDiskState {
   uint64_t save_end_tick = 0;
   coding::SlotMask saved_slots = 0;     // Devices that were asked to save their share.
   coding::SlotMask answered_slots = 0;  // Devices that have answered a request to load it.
+  // Devices that store it, but count as lacking it until another has loaded it. See
+  // BlockCache::DeferFailure.
+  coding::SlotMask deferred_slots = 0;
+  uint32_t deferral_count = 0;
 };
 
 // A full block. Its content is a function of its name.
@@ -37,6 +41,7 @@ struct CacheBlock {
   // The devices in `slots` count as lacking the block until its shares are written again.
   void RecordFailedSlots(coding::SlotMask slots) {
     stored_slots &= ~slots;
+    disk.deferred_slots &= ~slots;
     failed_slots |= slots;
   }
 
@@ -158,8 +163,8 @@ class BlockCache final : private DeviceObserver {
   // Returns the devices that lack the block in memory, and may still load it from their disks.
   coding::SlotMask GetLoadableSlots(const CacheBlock& block) const {
     return disk_slots_ & devices_.GetUsableSlots() &
-           ~(block.stored_slots | block.written_slots | block.failed_slots |
-             block.disk.answered_slots);
+           ~(block.stored_slots | block.disk.deferred_slots | block.written_slots |
+             block.failed_slots | block.disk.answered_slots);
   }
   void SetDiskSlots(coding::SlotMask slots) { disk_slots_ = slots; }
   // `handler` gets the name of each block that is retired.
@@ -168,6 +173,11 @@ class BlockCache final : private DeviceObserver {
   }
   // Returns whether a quorum of usable devices stores the block.
   bool IsStored(const CacheBlock& block) const { return devices_.HasQuorum(block.stored_slots); }
+  // One liar among the first k + f devices to load `blocks` fails a round for all of them. Returns
+  // true if devices outside its `candidate_slots` have loaded the blocks or may still do so.
+  // `failed_slots` must then not be recorded, and the blocks become readable with the next device.
+  bool DeferFailure(std::span<CacheBlock* const> blocks, coding::SlotMask candidate_slots,
+                    coding::SlotMask failed_slots);
   // Returns whether the block can only be recomputed, and waiting for devices is pointless.
   bool IsLost(const CacheBlock& block) const;
 

@@ -88,13 +88,17 @@ void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
                                                           RoundResult result) { consume(result); };
   spec.on_accepted = std::move(callbacks.on_accepted);
   spec.on_failed = [&cache, &keys, blocks = std::vector(round.blocks.begin(), round.blocks.end()),
+                    candidate_slots = spec.candidate_slots,
                     on_failed = std::move(callbacks.on_failed)](coding::SlotMask failed_slots) {
     if (!cache.GetSealer().VerifyKeys(keys)) failed_slots = 0;
+    std::vector<CacheBlock*> cache_blocks;
     for (const auto& [block, metadata] : blocks) {
+      cache_blocks.push_back(block);
       // The block may have got other metadata since the round started.
       if (!cache.VerifyMetadata(*block) || metadata != block->metadata) failed_slots = 0;
     }
-    for (const RemoteBlock& remote : blocks) remote.block->RecordFailedSlots(failed_slots);
+    if (cache.DeferFailure(cache_blocks, candidate_slots, failed_slots)) failed_slots = 0;
+    for (CacheBlock* block : cache_blocks) block->RecordFailedSlots(failed_slots);
     on_failed(failed_slots);
   };
   runner.SubmitCacheRound(std::move(spec), std::move(round.input));

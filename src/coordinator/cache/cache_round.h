@@ -39,7 +39,8 @@ struct CacheRoundCallbacks {
 
 // Starts `round` on the devices that store all its blocks. Before `on_failed` runs, the keys and
 // the blocks' metadata are verified. If they are intact, the devices that failed are recorded as
-// lacking the blocks. Either way, the blocks are then repaired or recomputed.
+// lacking the blocks, unless BlockCache::DeferFailure applies. Either way, the blocks are then
+// repaired or recomputed.
 void StartCacheRound(RoundRunner& runner, BlockCache& cache, CacheRound round,
                      CacheRoundCallbacks callbacks);
 

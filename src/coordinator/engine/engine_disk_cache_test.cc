@@ -182,6 +182,28 @@ TEST_F(EngineDiskCacheTest, LiarsAboutLoadedSharesAreExcluded) {
   EXPECT_THAT(accused_slots_, ::testing::ElementsAre(1, 2));
 }
 
+// Only k + f = 10 devices have loaded their shares when the first fetch starts.
+TEST_F(EngineDiskCacheTest, LiarAmongTheFirstDevicesToLoadDiscardsNoBlock) {
+  SaveDocument();
+  CutPower();
+  SetLie(2, testing::LieMode::kOffByOne, testing::LieScope::kAttention);
+  for (uint32_t slot = 10; slot < kDeviceCount; ++slot)
+    GetDeviceDirectory(slot).latency = {100ms, 100ms};
+  EXPECT_EQ(AskAgain(0), 640);
+  EXPECT_THAT(accused_slots_, ::testing::IsSubsetOf({2U}));
+  EXPECT_FALSE(has_paused_);
+}
+
+TEST_F(EngineDiskCacheTest, LiarBesideHangingDisksDelaysAnAnswerBriefly) {
+  SaveDocument();
+  CutPower();
+  SetLie(2, testing::LieMode::kOffByOne, testing::LieScope::kAttention);
+  for (uint32_t slot = 10; slot < kDeviceCount; ++slot) GetDeviceDirectory(slot).latency = {1h, 1h};
+  EXPECT_EQ(AskAgain(0), 0);
+  EXPECT_LT(first_token_time_, 6s);
+  EXPECT_FALSE(has_paused_);
+}
+
 TEST_F(EngineDiskCacheTest, HangingDisksDelayAnAnswerBrieflyAndWithoutAPause) {
   SaveDocument();
   CutPower();
