@@ -16,6 +16,8 @@ constexpr Duration kCongestionPollInterval = std::chrono::milliseconds(5);
 // A bulk round runs when no other does, or after this many steps of others. Answers on three owners
 // leave a device almost no idle time, so this sets a prompt's rate; see journal/speed-targets.md.
 constexpr int kMaxBulkDelaySteps = 2;
+// After a shorter stall, the sockets hold less than a millisecond of work.
+constexpr Duration kMinStallTime = std::chrono::milliseconds(20);
 constexpr size_t kPrefetchStepBytes = 128 << 10;
 
 bool IsMerged(const proto::RoundRequest& request) {
@@ -36,6 +38,7 @@ RoundServer::RoundServer(EventLoop& loop, Transport& transport, uint32_t slot,
 
 void RoundServer::HandleRequest(uint32_t coordinator_id, const proto::RoundRequest& request,
                                 const SharedBytes& payload, ShareService* service) {
+  if (!is_step_scheduled_) stall_check_time_ = loop_.GetTime();  // Idle time is no stall.
   const size_t dropped_count = entries_.remove_if([&](const Entry& entry) {
     const proto::RoundRequest& other = entry.round.GetRequest();
     return entry.coordinator_id == coordinator_id && other.lane() == request.lane() &&
@@ -47,8 +50,9 @@ void RoundServer::HandleRequest(uint32_t coordinator_id, const proto::RoundReque
   }
   if (GetRequestedTiles(request, slot_).GetTiles() == 0) {
     // A device that was late gets no tiles until it replies, and may now have nothing to reply to.
-    if (dropped_count > 0) SendReply(coordinator_id, /*round_id=*/0);
-    return;
+    if (dropped_count == 0) return;
+    links_[coordinator_id].is_keep_alive_due = true;
+    return ScheduleStep();
   }
   const auto entry = FindOrAddRound(coordinator_id, request, service);
   if (entry == entries_.end()) {
@@ -272,7 +276,17 @@ void RoundServer::PrefetchWeights() {
   predicted_weights_ = predicted_weights_.subspan(byte_count);
 }
 
+bool RoundServer::DetectStall() {
+  const TimePoint now = loop_.GetTime();
+  const Duration interval = now - std::exchange(stall_check_time_, now);
+  was_stall_detected_ = interval > kMinStallTime && !was_stall_detected_;
+  return was_stall_detected_;
+}
+
 void RoundServer::SendDueReplies() {
+  // Any reply makes its coordinator assign tiles again, which would be late while this device reads
+  // the datagrams of a stall. The next step follows that read.
+  if (DetectStall()) return ScheduleStep();
   TimePoint timer_time = ReleaseHeldRounds();
   for (uint32_t id = 0; id < links_.size(); ++id)
     timer_time = std::min(timer_time, SendDueRepliesTo(id));
@@ -316,7 +330,8 @@ TimePoint RoundServer::SendDueRepliesTo(uint32_t coordinator_id) {
       })) {
     link.keep_alive_time = TimePoint::max();
   }
-  if (link.keep_alive_time <= now) SendReply(coordinator_id, /*round_id=*/0);
+  if (link.is_keep_alive_due || link.keep_alive_time <= now)
+    SendReply(coordinator_id, /*round_id=*/0);
   return std::min(send_time, link.keep_alive_time);
 }
 
@@ -355,6 +370,7 @@ void RoundServer::SendReply(uint32_t coordinator_id, uint64_t round_id, Bytes pa
   transport_.SendFrame(coordinator_id,
                        protocol::MakeFrame(message, MakeSharedBytes(std::move(payload))));
   Link& link = links_[coordinator_id];
+  link.is_keep_alive_due = false;
   if (link.keep_alive_time != TimePoint::max())
     link.keep_alive_time = loop_.GetTime() + link.keep_alive_period;
 }

@@ -60,6 +60,7 @@ class RoundServer {
     TimePoint idle_time;  // When it will have carried the replies sent so far.
     TimePoint keep_alive_time = TimePoint::max();
     Duration keep_alive_period{};
+    bool is_keep_alive_due = false;  // Even if the coordinator has no round here.
   };
 
   EntryIterator FindOrAddRound(uint32_t coordinator_id, const proto::RoundRequest& request,
@@ -81,6 +82,8 @@ class RoundServer {
   static std::pair<Urgency, TimePoint> RankStep(const Entry& entry, TimePoint now);
   void MultiplyWeights(Entry& entry, uint32_t end_block);
   void PrefetchWeights();
+  // Returns true, but never twice in a row, if the process may have stalled since the last call.
+  bool DetectStall();
   void SendDueReplies();
   // Returns when it has to be called again.
   TimePoint SendDueRepliesTo(uint32_t coordinator_id);
@@ -101,6 +104,8 @@ class RoundServer {
   int bulk_delay_steps_ = 0;    // The steps of other rounds since the last one of a bulk round.
   ByteView predicted_weights_;  // Read into the processor's caches in idle time.
   bool is_step_scheduled_ = false;
+  TimePoint stall_check_time_;
+  bool was_stall_detected_ = false;
   TimePoint send_timer_time_ = TimePoint::max();
   CallbackGuard guard_;
 };

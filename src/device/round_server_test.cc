@@ -203,6 +203,31 @@ TEST_F(RoundServerTest, SendsAKeepAliveIfARequestWithoutTilesSupersedesItsRound)
               ElementsAre(0));
 }
 
+TEST_F(RoundServerTest, ReadsTheRequestsOfAStallBeforeItReplies) {
+  proto::RoundRequest request = MakeRequest(1);
+  request.set_reply_microseconds(100);
+  request.set_reply_delay_microseconds(10'000);
+  SendRequest(request);
+  scheduler_.RunFor(5ms);
+  EXPECT_THAT(ListReplies([&] {
+                scheduler_.RunFor(100ms);
+                request.set_first_open_round_id(2);
+                SendRequest(request);
+              }),
+              ElementsAre(2));
+}
+
+TEST_F(RoundServerTest, SendsOneKeepAliveForAllRoundsThatAStallHasSuperseded) {
+  EXPECT_THAT(ListReplies([&] {
+                for (int count = 0; count < 2; ++count) {
+                  proto::RoundRequest request = MakeRequest(1, {});
+                  request.set_first_open_round_id(SendRequest(MakeRequest(1)) + 1);
+                  SendRequest(request);
+                }
+              }),
+              ElementsAre(0));
+}
+
 TEST_F(RoundServerTest, OtherRoundsOvertakeStreamedOnes) {
   proto::RoundRequest request = MakeRequest(1);
   request.mutable_weights()->set_is_streamed(true);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "net/multicast/frame_trailer.h"
 #include "net/multicast/multicast_transport.h"
 #include "testing/tls/simulated_fan_out.h"
@@ -410,6 +412,39 @@ TEST_P(FanOutSocketTest, SavesCopiesAndCarriesReplies) {
   ASSERT_TRUE(
       testing::RunLoopUntil(loop, [&] { return sender_events.frames.size() > replies.size(); }));
   EXPECT_EQ(sender_events.frames.back().header, "no payload");
+}
+
+TEST(MulticastSocketTest, OneTurnReadsAllDatagramsOfAStall) {
+  constexpr size_t kFrameCount = 150;  // More than the packets of an ordinary turn.
+  testing::TestNetwork network;
+  AsioEventLoop loop;
+  testing::RecordingHandler sender_events;
+  const auto sender =
+      AddMulticastSender(loop, *CreateTlsTransport(loop, network.MakeCoordinatorOptions()),
+                         {DrawMulticastGroup(network.GetCoordinatorEndpoint().port)});
+  sender->SetHandler(sender_events);
+  std::array<testing::RecordingHandler, 2> events;
+  std::vector<std::unique_ptr<Transport>> receivers;
+  for (uint32_t index = 0; index < events.size(); ++index) {
+    receivers.push_back(AddMulticastReceiver(
+        loop, *CreateTlsTransport(loop, network.MakeDeviceOptions({index, 0}))));
+    receivers.back()->SetHandler(events[index]);
+  }
+  ASSERT_TRUE(testing::RunLoopUntil(loop, [&] {
+    testing::RunLoopFor(loop, milliseconds(1));
+    return sender_events.connected_peers.size() == events.size() &&
+           sender->SendToMany(0b11, {"probe", nullptr}, false) == 1;
+  }));
+  sender->SendToMany(0b11, {"last", nullptr}, false);
+  ASSERT_TRUE(testing::RunLoopUntil(
+      loop, [&] { return !events[0].frames.empty() && events[0].frames.back().header == "last"; }));
+  events[0].frames.clear();
+
+  for (size_t count = 0; count < kFrameCount; ++count)
+    ASSERT_EQ(sender->SendToMany(0b11, {"request", nullptr}, false), 1);
+  std::this_thread::sleep_for(milliseconds(25));  // The stall.
+  loop.RunReadyTasks();
+  EXPECT_EQ(events[0].frames.size(), kFrameCount);
 }
 
 }  // namespace

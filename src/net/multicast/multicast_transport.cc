@@ -26,6 +26,9 @@ constexpr int kReceiveBufferBytes = 8 << 20;
 constexpr int kPacketsPerRead = 4;
 constexpr int kMaxConsecutivePackets = 128;
 constexpr int kMaxDrainingPackets = 2 * kReceiveBufferBytes / kMaxDatagramBytes;
+// A socket that has not been read for this long is drained in one turn, so that a node that wakes
+// from a stall does nothing for requests that are already superseded.
+constexpr Duration kDrainInterval = std::chrono::milliseconds(20);
 
 sockaddr_in MakeSocketAddress(UdpAddress address) {
   return {AF_INET, htons(address.port), {htonl(address.address)}};
@@ -143,8 +146,7 @@ class UdpSenderSocket final : public SenderSocket {
 class UdpReceiverSocket final : public ReceiverSocket {
  public:
   UdpReceiverSocket(AsioEventLoop& loop, Callback callback)
-      : socket_(loop, [this] { ReadPackets(kMaxConsecutivePackets); }),
-        callback_(std::move(callback)) {
+      : loop_(loop), socket_(loop, [this] { HandleReadable(); }), callback_(std::move(callback)) {
     for (size_t index = 0; index < kPacketsPerRead; ++index) {
       vectors_[index] = {&buffer_[index * kPacketBufferBytes], kPacketBufferBytes};
       packets_[index].msg_hdr.msg_iov = &vectors_[index];
@@ -184,6 +186,14 @@ class UdpReceiverSocket final : public ReceiverSocket {
  private:
   static constexpr size_t kPacketBufferBytes = RoundUp(kMaxBatchBytes, 64);
 
+  void HandleReadable() {
+    const TimePoint now = loop_.GetTime();
+    if (now - std::exchange(read_time_, now) <= kDrainInterval)
+      return ReadPackets(kMaxConsecutivePackets);
+    ReadPackets(kMaxDrainingPackets);
+    read_time_ = loop_.GetTime();  // A long drain must not cause another.
+  }
+
   void ReadPackets(int max_packet_count) {
     for (int total_count = 0; total_count < max_packet_count; total_count += kPacketsPerRead) {
       const int count =
@@ -195,7 +205,9 @@ class UdpReceiverSocket final : public ReceiverSocket {
     }
   }
 
+  const EventLoop& loop_;
   UdpSocket socket_;
+  TimePoint read_time_;
   uint16_t port_ = 0;
   Callback callback_;
   Bytes buffer_ = Bytes(kPacketsPerRead * kPacketBufferBytes);
