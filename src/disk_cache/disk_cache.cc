@@ -208,10 +208,7 @@ void DiskCache::StartOperation() { disk_.tasks->SubmitTask(std::move(operations_
 void DiskCache::HandleTimer() {
   if (!is_open_) return;
   const std::vector<uint32_t> failure_counts = options_.failures->ListCounts();
-  if (std::exchange(failure_counts_, failure_counts) != failure_counts) {
-    while (!files_.empty()) RemoveFile(Digest(files_.begin()->first));
-    WriteIndex();
-  }
+  if (std::exchange(failure_counts_, failure_counts) != failure_counts) RemoveAllFiles();
   if (!limits_) return;
   const Duration elapsed_time = loop_.GetTime() - std::exchange(refill_time_, loop_.GetTime());
   const double refill_bytes = static_cast<double>(limits_->write_bytes_per_day) *
@@ -223,17 +220,31 @@ void DiskCache::HandleTimer() {
       (operations_.size() <= 1 || index_interval_ == Duration::zero())) {
     WriteIndex();
   }
-  if (operations_.empty()) {
-    const auto free_bytes = std::make_shared<uint64_t>();
-    QueueOperation(
-        [free_bytes](CacheDirectory& directory) { *free_bytes = directory.GetFreeBytes(); },
-        [this, free_bytes, used_bytes = used_bytes_] {
-          available_bytes_ = ComputeAvailableBytes(*free_bytes, used_bytes);
-        });
-  }
+  if (operations_.empty()) InspectDirectory();
   loop_.PostTask(guard_.WrapCallback([this] {
     if (IsWriterIdle()) options_.on_writer_idle();
   }));
+}
+
+void DiskCache::InspectDirectory() {
+  const auto free_bytes = std::make_shared<uint64_t>();
+  const auto is_index_missing = std::make_shared<bool>();
+  QueueOperation(
+      [free_bytes, is_index_missing](CacheDirectory& directory) {
+        *free_bytes = directory.GetFreeBytes();
+        *is_index_missing = directory.ReadFile(kIndexName, /*max_bytes=*/0).GetStatus().GetCode() ==
+                            StatusCode::kNotFound;
+      },
+      [this, free_bytes, is_index_missing, used_bytes = used_bytes_] {
+        available_bytes_ = ComputeAvailableBytes(*free_bytes, used_bytes);
+        // The directory was deleted. Its files would otherwise count as saved.
+        if (*is_index_missing && std::exchange(has_written_index_, false)) RemoveAllFiles();
+      });
+}
+
+void DiskCache::RemoveAllFiles() {
+  while (!files_.empty()) RemoveFile(Digest(files_.begin()->first));
+  WriteIndex();
 }
 
 void DiskCache::EvictFiles(uint64_t new_bytes) {
@@ -265,9 +276,10 @@ void DiskCache::WriteIndex() {
   proto::DiskCacheIndex index;
   index.set_allowance_bytes(static_cast<uint64_t>(std::min(allowance_bytes_, 1e18)));
   index.mutable_failure_counts()->Assign(failure_counts_.begin(), failure_counts_.end());
+  const auto status = std::make_shared<Status>();
   // The ids are formatted on the disk's thread, so that the loop only copies the entries.
   QueueOperation(
-      [index, files = std::vector(files_.begin(), files_.end()), time = index_time_,
+      [index, status, files = std::vector(files_.begin(), files_.end()), time = index_time_,
        key = options_.index_key](CacheDirectory& directory) mutable {
         for (const auto& [id, entry] : files) {
           proto::DiskCacheIndex::File& file = *index.add_files();
@@ -275,10 +287,11 @@ void DiskCache::WriteIndex() {
           file.set_age_seconds((time - entry.use_time) / std::chrono::seconds(1));
         }
         const Bytes file = EncryptCacheFile(key, ViewBytes(index.SerializeAsString()));
-        if (const Status status = directory.WriteFile(kIndexName, file, true); !status.IsOk())
-          spdlog::warn("the disk cache's index is not written: {}", status.GetMessage());
+        *status = directory.WriteFile(kIndexName, file, true);
+        if (!status->IsOk())
+          spdlog::warn("the disk cache's index is not written: {}", status->GetMessage());
       },
-      [] {});
+      [this, status] { has_written_index_ |= status->IsOk(); });
 }
 
 }  // namespace codedlm::disk_cache

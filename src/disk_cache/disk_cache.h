@@ -81,6 +81,8 @@ class DiskCache {
   void EndWrite(const Status& status, Duration duration);
   double GetMaxAllowance() const { return limits_ ? limits_->write_bytes_per_day / 2.0 : 0; }
   void HandleTimer();
+  void InspectDirectory();
+  void RemoveAllFiles();
   // Deletes the expired files, and then the least recently used until `new_bytes` more fit.
   void EvictFiles(uint64_t new_bytes);
   void WriteIndex();
@@ -100,6 +102,7 @@ class DiskCache {
   bool is_open_ = false;
   bool is_writing_ = false;
   bool has_write_error_ = false;
+  bool has_written_index_ = false;
   bool is_index_current_ = false;  // It lists no file, and has the full allowance.
   Duration index_interval_{};
   TimePoint index_time_;

@@ -103,6 +103,17 @@ TEST_F(DiskCacheTest, KeepsFilesOverARestartAndDeletesDamagedAndForeignOnes) {
   EXPECT_EQ(directory_.CountBlockFiles(), 1);
 }
 
+TEST_F(DiskCacheTest, SavesFilesAgainAfterItsDirectoryWasDeleted) {
+  RestartCache();
+  ASSERT_TRUE(TryWrite(1));
+  directory_.files.clear();
+  scheduler_.RunFor(2s);
+  EXPECT_FALSE(cache_->TouchFile({1}));
+  ASSERT_TRUE(TryWrite(1));
+  RestartCache();
+  EXPECT_TRUE(CanRead(1));
+}
+
 TEST_F(DiskCacheTest, DeletesAllFilesOfAnotherStation) {
   RestartCache();
   ASSERT_TRUE(TryWrite(1));

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/engine/engine_fixture.h"
 
@@ -316,6 +317,14 @@ TEST_F(EngineRoundsTest, AnswersThatAreOutOfPhaseDoNotStarveAPrompt) {
       scheduler_.RunUntil([&] { return !answers_["prompt"].empty(); }, std::chrono::seconds(20)));
   EXPECT_LT(answers_["0"].size(), kAnswerLength);
   ExpectReferenceAnswers();
+}
+
+TEST_F(EngineRoundsTest, KnownIssueRoundOfOverTenSecondsNeverEnds) {
+  StartStation();
+  for (auto& [slot, node] : devices_) node->faults.SetConfig({.throttle = {1, 11'000, 11'000}});
+  StartJob(0, "job", MakePrompt(1, 20), 1);
+  scheduler_.RunFor(seconds(200));  // The token needs 9 rounds.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answers_["job"].size(), 1), "answers_");
 }
 
 TEST_F(EngineRoundsTest, ShortPromptOvertakesLongPrompt) {
