@@ -12,7 +12,7 @@ unless 40 are stated. Nothing was measured on Zen 3 or ARM.
 
 A temporary build wrote timestamps of requests, packets, steps and replies to shared memory, and took each packet's arrival time from `SO_TIMESTAMPNS`. It also read its settings from shared memory, and a
 driver drew all of them at random for each window of one running station: 75 ms on 4 layers, and 0.45 to 0.9 s on 40. A robust regression of a layer's time on the settings and on the stalled time
-gives each effect with its standard error. Whole runs of one program took 30 and 37 s, so they could not show any of these effects.
+gives each effect with its standard error. Whole runs vary by more than any of these effects.
 
 ## One round
 
