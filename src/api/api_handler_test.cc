@@ -386,17 +386,6 @@ TEST_F(ApiHandlerTest, LimitThatTheClientLeftOpenShrinksToTheMemory) {
   scheduler_.RunFor(std::chrono::seconds(1));
 }
 
-TEST_F(ApiHandlerTest, MessagesRequestWaitsUntilNoCoordinatorHasVersion4) {
-  models_.model = std::make_shared<coordinator::ServedModel>(coordinator::ServedModel{
-      .codec = models_.model->codec, .check_memory_fit = [](uint32_t) { return Status(); }});
-  EXPECT_CALL(log_, SubmitRequest)
-      .WillOnce([](const coordinator::RequestSpec& spec, const auto&, const auto&, const auto&) {
-        EXPECT_EQ(spec.min_cluster_version, coordinator::kClusterVersion5);
-      });
-  SendRequest({"POST", "/v1/messages", {}, R"({"messages":[{"role":"user","content":"a"}]})"});
-  scheduler_.RunFor(std::chrono::seconds(1));
-}
-
 TEST_F(ApiHandlerTest, UserKeyIsCheckedAfterTheMirrorHasCaughtUp) {
   const std::string key = GenerateUserKey();
   coordinator::RequestLog::StatusCallback on_synchronized;

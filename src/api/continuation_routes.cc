@@ -78,7 +78,6 @@ class ContinuationRoute {
     CODEDLM_ASSIGN_OR_RETURN(spec.unread_delay_seconds, ParseUnreadDelay(call.request));
     // Another user's request with this id, and so any other content, is a conflict.
     spec.body_digest = ComputeContinuationDigest(call.user);
-    SetMinClusterVersion(spec);
     if (RejectRevokedKey(context_, call)) return {};
     context_.log.SubmitRequest(
         std::move(spec), "", call.check_key,

@@ -130,7 +130,6 @@ Result<ParsedRequest> ParseRequest(const RouteCall& call, request::ApiDialect di
       .batch_id = call.batch_id,
       .requires_audit = request.requires_audit,
       .source = MakeRequestSource(call.request.body, options, coordinator_id)};
-  SetMinClusterVersion(spec);
   return ParsedRequest{std::move(spec), request.has_flexible_limit};
 }
 
@@ -449,12 +448,6 @@ Status CheckMemoryFit(const ApiContext& context, const coordinator::ServedModel&
                       uint32_t token_count) {
   CODEDLM_RETURN_IF_ERROR(model.check_memory_fit(token_count));
   return context.log.CheckCapacity(model.digest, token_count);
-}
-
-// Release 0.4.0 validates no answer, and would resume any stream as that of a completion.
-void SetMinClusterVersion(coordinator::RequestSpec& spec) {
-  if (spec.parameters.IsValidated() || HasNumberedEvents(spec))
-    spec.min_cluster_version = coordinator::kClusterVersion5;
 }
 
 bool RejectRevokedKey(const ApiContext& context, const RouteCall& call) {

@@ -69,9 +69,6 @@ Result<uint32_t> ParseUnreadDelay(const net::HttpRequest& request);
 // Whether the ids in the request's stream count its events instead of its tokens.
 bool HasNumberedEvents(const coordinator::RequestSpec& spec);
 
-// Sets the version that the other members of `spec` need.
-void SetMinClusterVersion(coordinator::RequestSpec& spec);
-
 // Returns an error if a request of `token_count` tokens, prompt and answer together, exceeds the
 // configured memory or the memory that the boards report.
 Status CheckMemoryFit(const ApiContext& context, const coordinator::ServedModel& model,
