@@ -46,7 +46,10 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 - [merged-lanes](merged-lanes.md): rounds that the devices multiply once for all owners, the wavefront, and prompt rows in the answers' passes
 - [staying-merged](staying-merged.md): the product in virtual time, why owners fell out of their merge, and the gain of each part alone and together
 - [where-the-time-goes](where-the-time-goes.md): the full main job beside its limit, by phase, with the causes of the tail
+- [load-reports](load-reports.md): tiles follow the devices' latest speeds, why merges were incomplete, and the spare tiles that lost
 - [prompts-beside-answers](prompts-beside-answers.md): the rooflines of a prompt, why riding lost to bulk passes with slices, and follow-ups
+- [shared-prefix-tails](shared-prefix-tails.md): the last partial block of a shared prefix, which every question computed again
+- [answer-pacing](answer-pacing.md): what the first answers of a burst cost its prompts, and the schedules that gained nothing
 - [one-scheduler](one-scheduler.md): one planner for prompts and answers, and a bound on the token gap
 - [prompt-priority](prompt-priority.md): whether prompts or answers go first in a burst
 - [slow-networks](slow-networks.md): lanes, a spare share and failover when the round trip is long
@@ -132,6 +135,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [model-change](model-change.md): changing the model of a running station
 - [packages-and-upgrades](packages-and-upgrades.md): one package, and the order of an upgrade
 - [cluster-version](cluster-version.md): one stored version and migrations in place of capability checks
+- [no-live-0-4-0](no-live-0-4-0.md): no coordinator of 0.4.0 beside newer ones
 
 ## Development, tests and measurements
 

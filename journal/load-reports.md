@@ -57,6 +57,10 @@ The small batches are mostly real: beside prompts, and at the end of the job, fe
 | An owner is preempted for over 10 ms, typically when an answer ends, and then stays several layers behind | That pass takes 0.72 to 0.85 s, in place of 0.57 s |
 | An answer moves to another owner, and gets a pass of its own at once | About 0.6 s for all answers, three times in a job. That rule also bounds the gap after a failover, so it stays |
 
+The first is [fixed on the device](first-share.md). For the second, **a device now serves the wavefronts of an owner that lags behind its lane first.** That costs no idle time, and the owner rejoins within a few layers.
+On Emerald Rapids with AVX2, one owner was put to sleep for 22 ms every 0.6 s. In 110 s of alternating windows, the rule raised the rate from 38.7 to 40.3 ± 0.4 tokens/s, and the fully merged part of the kernel time from 78% to 92%.
+A shorter run gave 42.7 and 43.0 ± 0.5. In that run, holding the others for an owner that is up to 24 rounds behind gained nothing.
+
 ## Prompts' tails
 
 A prompt's round spends a fifth of its time behind a stalled device, but that costs little. Twelve lanes keep the devices' queues full, so a device that is not stalled multiplies for 86% of the time, and 3% of the products are computed twice.

@@ -710,6 +710,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [storeless-update-has-no-rollout](storeless-update-has-no-rollout.md): An update without the store reaches the store without its rollout
 - [stuck-node-fails-model-installation](stuck-node-fails-model-installation.md): `model install` waits for a node that cannot take the model
 - [unheard-board-prevents-rollback](unheard-board-prevents-rollback.md): A coordinator that hears no device's board prevents a rollback
+- [health-omits-unconfirmed-store](health-omits-unconfirmed-store.md): Health does not report an unconfirmed store
 
 ## Tests that were wrong
 

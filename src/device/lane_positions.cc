@@ -26,4 +26,13 @@ uint32_t LanePositions::CountCommonBlocks(uint32_t coordinator_id, uint32_t lane
   return block_count;
 }
 
+bool LanePositions::IsLeftBehind(uint32_t lane, uint32_t matrix_index, uint32_t matrix_count,
+                                 TimePoint now) const {
+  return std::ranges::any_of(positions_, [&](const auto& lane_positions) {
+    const Position& position = lane_positions[lane - 1];
+    const uint32_t distance = (position.matrix_index + matrix_count - matrix_index) % matrix_count;
+    return position.time >= now - kMaxSilence && distance > 1 && 2 * distance < matrix_count;
+  });
+}
+
 }  // namespace codedlm::device

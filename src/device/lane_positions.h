@@ -33,6 +33,10 @@ class LanePositions {
   // that matrix or will soon be, or kAllBlocks if none is awaited.
   uint32_t CountCommonBlocks(uint32_t coordinator_id, uint32_t lane, uint32_t matrix_index,
                              uint32_t matrix_count, TimePoint now) const;
+  // Returns whether any coordinator is more than one round, and less than half of a pass, past
+  // `matrix_index`.
+  bool IsLeftBehind(uint32_t lane, uint32_t matrix_index, uint32_t matrix_count,
+                    TimePoint now) const;
 
  private:
   std::vector<std::array<Position, protocol::kMergedLaneCount>> positions_;  // By coordinator.

@@ -238,16 +238,20 @@ uint32_t RoundServer::FindEndBlock(const Entry& entry, TimePoint now) const {
 }
 
 std::pair<RoundServer::Urgency, TimePoint> RoundServer::RankStep(const Entry& entry,
-                                                                 TimePoint now) {
+                                                                 TimePoint now) const {
   const TimePoint deadline =
       entry.input_time + (entry.start_time - entry.input_time) / 2 + entry.round.GetStepDelay();
   const bool has_all_input = entry.round.GetState() != State::kReceivingInput;
   if (entry.round.HasComputedShares())
     return {has_all_input && now >= deadline ? Urgency::kShortRound : Urgency::kIdleTime, deadline};
-  const proto::WeightRound& work = entry.round.GetRequest().weights();
-  if (work.is_streamed()) return {Urgency::kWavefront, entry.input_time};
-  if (work.has_input_blocks()) return {Urgency::kWavefront, entry.wavefront_time};
-  return {Urgency::kShortRound, deadline};
+  const proto::RoundRequest& request = entry.round.GetRequest();
+  const proto::WeightRound& work = request.weights();
+  if (!work.is_streamed() && !work.has_input_blocks()) return {Urgency::kShortRound, deadline};
+  const bool is_lagging =
+      IsMerged(request) &&
+      positions_.IsLeftBehind(request.merged_lane(), work.matrix_index(), entry.matrix_count, now);
+  return {is_lagging ? Urgency::kLaggingWavefront : Urgency::kWavefront,
+          work.is_streamed() ? entry.input_time : entry.wavefront_time};
 }
 
 void RoundServer::MultiplyWeights(Entry& entry, uint32_t end_block) {

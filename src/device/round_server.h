@@ -53,8 +53,9 @@ class RoundServer {
 
   // A wavefront is a streamed round and the down round that it feeds. Wavefronts run one after the
   // other: sharing the processor would keep two lanes in the same phase, in which both need the
-  // devices and then both need the owners.
-  enum class Urgency { kShortRound, kWavefront, kIdleTime };
+  // devices and then both need the owners. An owner that lags behind its merged lane goes first, so
+  // that it rejoins the lane within the pass.
+  enum class Urgency { kShortRound, kLaggingWavefront, kWavefront, kIdleTime };
 
   struct Link {
     TimePoint idle_time;  // When it will have carried the replies sent so far.
@@ -79,7 +80,7 @@ class RoundServer {
   std::pair<EntryIterator, uint32_t> FindNextStep();
   // Returns how many input blocks a step of the round can use, or 0 if it has no work now.
   uint32_t FindEndBlock(const Entry& entry, TimePoint now) const;
-  static std::pair<Urgency, TimePoint> RankStep(const Entry& entry, TimePoint now);
+  std::pair<Urgency, TimePoint> RankStep(const Entry& entry, TimePoint now) const;
   void MultiplyWeights(Entry& entry, uint32_t end_block);
   void PrefetchWeights();
   // Returns true, but never twice in a row, if the process may have stalled since the last call.

@@ -294,6 +294,23 @@ TEST_F(MergedRoundServerTest, DoesNotWaitForAPartnerThatIsAheadOrInAnotherLane) 
   EXPECT_EQ(MeasureHold(), 0);
 }
 
+TEST_F(MergedRoundServerTest, WavefrontOfALaggingOwnerOvertakesAnEarlierOne) {
+  const auto list_replies = [&](uint32_t partner_matrix_index) {
+    return ListReplies([&] {
+      SendMergedRequest(1, partner_matrix_index, 2);
+      for (const uint32_t lane : {1, 2}) {
+        proto::RoundRequest request = MakeRequest(1);
+        request.mutable_weights()->set_is_streamed(true);
+        request.set_lane(lane);
+        request.set_merged_lane(lane);
+        SendRequest(request);
+      }
+    });
+  };
+  EXPECT_THAT(list_replies(kMatrixIndex + 1), ElementsAre(1, 2));
+  EXPECT_THAT(list_replies(kMatrixIndex + 2), ElementsAre(4, 3));
+}
+
 TEST_F(MergedRoundServerTest, ReportsTheBacklogAtTheFirstRequestToEveryOwner) {
   // Coordinator 0 has a round of two tiles in lane 2, which is held for 8 ms.
   SendMergedRequest(1, kMatrixIndex - 1, 2);
