@@ -57,6 +57,7 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 - [request-fan-out](request-fan-out.md): multicast and relays
 - [lean-messages](lean-messages.md): records in place, the event loop, allocation and polling workers
 - [lean-owner](lean-owner.md): reply datagrams, the allocation cache, yielding, and four slow cores
+- [first-share](first-share.md): the trace of one round, the cost of messages, tags in place of SHA-256, and waking from a stall
 - [packet-loss](packet-loss.md): parity, TCP probes and the repair timeout
 - [io-thread](io-thread.md): device I/O on a thread of its own, and slow cores
 - [provisioning](provisioning.md): giving blank devices their shards

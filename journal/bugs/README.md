@@ -123,6 +123,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [quota-evicts-newest-answer](quota-evicts-newest-answer.md): The station's newest answer was deleted after 60 s, because it alone exceeded its user's quota.
 - [restarts-keep-undelivered-answers](restarts-keep-undelivered-answers.md): Restarts kept undelivered answers, and the refusals that they caused, beyond the retention period.
 - [undelivered-answers-refuse-everyone](undelivered-answers-refuse-everyone.md): Abandoned streams of six users got every user, and the administrator, refused for a day.
+- [half-close-counts-as-delivery](half-close-counts-as-delivery.md): A client that closed its sending side before the response counted as having read it
+- [proxy-exit-loses-delivery](proxy-exit-loses-delivery.md): An answer stayed unread if the proxy was stopped just after its client had read it
 
 ## Administrative writes were unconditional
 
@@ -447,6 +449,10 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [webui-tools-override-setting](webui-tools-override-setting.md): The station switched Open WebUI's built-in tools back on
 - [calculation-note-beside-right-result](calculation-note-beside-right-result.md): The chat page put a note beside right calculations
 - [flex-message-omits-tier](flex-message-omits-tier.md): A flex answer of `/v1/messages` did not name its tier
+- [kept-prompts-hide-continued-tokens](kept-prompts-hide-continued-tokens.md): Tokens of a peer with `keep_prompts_local` were never compared with another copy
+- [one-coordinator-down-sends-prompt-to-peer](one-coordinator-down-sends-prompt-to-peer.md): With one `--url` whose coordinator was down, a client sent its prompt to a peer station
+- [peer-without-library-drops-passages](peer-without-library-drops-passages.md): `ask` took a peer without a library for a search without results
+- [proxy-cancels-former-copy](proxy-cancels-former-copy.md): The proxy cancelled a peer's copy of a request whose stream had returned home
 
 ## Memory damage and evidence
 
@@ -518,6 +524,9 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [storeless-coordinator-hides-pause](storeless-coordinator-hides-pause.md): A coordinator without the store hides the pause of queued requests
 - [takeover-waits-for-prompts](takeover-waits-for-prompts.md): An answer that moved without its open block waited for two passes of prompts
 - [tie-blocks-reencoding](tie-blocks-reencoding.md): A coordinator without the store blocked a re-encoding
+- [liar-discards-restored-blocks](liar-discards-restored-blocks.md): One liar among the first devices to load their shares discarded the whole disk cache of a session
+- [restarting-device-starves-repair](restarting-device-starves-repair.md): A device that kept restarting starved the repair of another
+- [slow-round-never-ends](slow-round-never-ends.md): A weight round that needs over 10 s never ends
 
 ## Authority was checked once, against a stale copy
 
@@ -535,6 +544,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [storeless-coordinator-serves-revoked-key](storeless-coordinator-serves-revoked-key.md): A coordinator without the store served finished answers to revoked keys
 - [tampered-device-rolls-back-updates](tampered-device-rolls-back-updates.md): One tampered device could roll back every update
 - [unwritten-key-stays-valid](unwritten-key-stays-valid.md): `key create` onto a full disk left a valid key that nobody had
+- [replaced-key-commits-submission](replaced-key-commits-submission.md): A write of the replaced administrator's key was stored after the key change
 
 ## Members of requests and checkpoints were ignored
 
@@ -614,6 +624,9 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [removed-words-stay-on-disk](removed-words-stay-on-disk.md): `library remove` left the document's words in the index file
 - [replaced-dose-served-after-add](replaced-dose-served-after-add.md): Two coordinators served a replaced dose after `library add` had succeeded
 - [upgrade-deletes-unread-answer](upgrade-deletes-unread-answer.md): An answer from before an upgrade was deleted unread
+- [conflicting-revision-serves-removed-dose](conflicting-revision-serves-removed-dose.md): A coordinator with a conflicting library revision served a document whose removal was confirmed
+- [excluded-liars-confirm-restored-backup](excluded-liars-confirm-restored-backup.md): Excluded liars could confirm a restored backup
+- [deleted-disk-cache-counts-as-saved](deleted-disk-cache-counts-as-saved.md): After `disk-cache/` was deleted, blocks in memory were never saved again
 
 ## Cache data and verdicts outlived a faulty coordinator
 
@@ -718,3 +731,4 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [certificate-test-misses-restart](certificate-test-misses-restart.md): A test of certificates asked for the status before a restarted station generated
 - [interrupted-update-test-misses-key-change](interrupted-update-test-misses-key-change.md): A test of an interrupted `station update` waited for a file that exists for 40 ms, and so sometimes never interrupted the command
 - [progress-test-misses-prompt](progress-test-misses-prompt.md): A test waited for the progress of a prompt that had already ended
+- [tests-tolerate-demotions](tests-tolerate-demotions.md): Cluster tests tolerated false demotions
