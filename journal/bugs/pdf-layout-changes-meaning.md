@@ -31,5 +31,5 @@ A developer (a model) made 92 files with known values in python-docx, openpyxl, 
 The seven are four exponents that wrap after their sign, and three headers without borders and padding. Seeds start at 20,000. They guided the rule for wrapped numbers.
 
 - **Wrong guesses.** Any gap that three lines share was first taken for a column, which turned tables of contents into tables and made the end of a justified line a text box. A general pattern for currencies would also match the headings `NPK 15` and `FY 2024`, so they are a list.
-- **Limits.** A merged cell at the top or left of its span, or centered exactly on a centered column, looks like one cell beside empty ones, and arrives so. A text box of under three words stays a cell of its line. A tabbed value that wraps to the left margin joins its label. Word itself was not available.
+- **Limits.** A merged cell at the top or left of its span, or centered exactly on a centered column, looks like one cell beside empty ones, and arrives so. A text box of under three words stays a cell of its line. A tabbed value that wraps to the left margin joins its label. Word itself was not available. `tests/pages/test_estimated_layouts.py` has an expected failure for touching words, a left-aligned merged cell, a [color that looks like stripes](document-colors-dropped.md) and a [slight overflow](docx-clipped-text-served.md).
 - **Cost.** About 15% more time: 28 s instead of 24 s for four manuals of 940 pages, on one core of a loaded x86 server.
