@@ -94,16 +94,19 @@ std::pair<uint32_t, uint32_t> FleetGenerator::MeasureBackgroundLoad() const {
   return load;
 }
 
-uint32_t FleetGenerator::CountFreeHostingSlots(bool is_adoption) const {
+uint32_t FleetGenerator::GetHostingJobLimit(bool is_adoption) const {
   if (!IsEngineReady() || is_engine_full_ || is_impaired_) return 0;
-  const uint32_t job_limit =
-      std::min(options_.max_hosting_job_count * (is_adoption ? 2 : 1), engine_session_limit_);
-  return job_limit - std::min(job_limit, CountForegroundJobs());
+  return std::min(options_.max_hosting_job_count * (is_adoption ? 2 : 1), engine_session_limit_);
 }
 
-uint32_t FleetGenerator::CountFreeHostingBlocks() const {
+uint32_t FleetGenerator::CountFreeHostingSlots(bool is_adoption, uint32_t preempted_count) const {
+  const uint32_t job_limit = GetHostingJobLimit(is_adoption);
+  return job_limit - std::min(job_limit, CountForegroundJobs() - preempted_count);
+}
+
+uint32_t FleetGenerator::CountFreeHostingBlocks(uint32_t preempted_count) const {
   return engine_block_limit_ -
-         std::min(engine_block_limit_, CountEngineBlocks() - MeasureBackgroundLoad().second);
+         std::min(engine_block_limit_, CountForegroundBlocks() - preempted_count);
 }
 
 uint32_t FleetGenerator::CountFreePeerBlocks(uint32_t peer_index) const {
@@ -249,7 +252,10 @@ void FleetGenerator::OnStatus(GeneratorStatus status) {
   engine_session_limit_ = status.session_limit;
   if (is_engine_full_) ReturnExcessHostedJobs();
   if (is_engine_ready_) engine_ready_time_ = engine_status_time_;
-  if (HasEnginePaused()) MoveJobsFromEngine();
+  if (HasEnginePaused()) {
+    MoveJobsFromEngine();
+    PreemptJobsAtPeers();
+  }
   for (uint32_t index = 0; index < peers_.size(); ++index) {
     if (options_.peer_names[index].empty()) continue;
     status.peer_stations.push_back({options_.peer_names[index], GetPeerState(index),
@@ -340,6 +346,11 @@ void FleetGenerator::SendOffer(uint32_t peer_index) {
   offer.set_max_total_token_count(options_.GetMaxTotalTokenCount());
   offer.set_job_limit(hosted_count + CountFreeHostingSlots());
   offer.set_block_limit(host_.CountBlocks(peer_index) + CountFreeHostingBlocks());
+  const auto [job_count, block_count] = host_.MeasurePreemptibleLoad(peer_index);
+  offer.set_preemptive_job_limit(hosted_count +
+                                 CountFreeHostingSlots(/*is_adoption=*/false, job_count));
+  offer.set_preemptive_block_limit(host_.CountBlocks(peer_index) +
+                                   CountFreeHostingBlocks(block_count));
   offer.set_is_background_paused(is_background_paused_);
   offer.set_process_id(options_.process_id);
   offer.set_mask_version(sampling::InferenceParameters::kMaskVersion);
@@ -378,10 +389,20 @@ void FleetGenerator::HandleStartJob(uint32_t peer_index, const proto::FleetJob& 
     reply.set_declined_job_id(message.job_id());
     return SendMessage(peer_index, reply);
   }
+  std::pair<uint32_t, uint32_t> preemptible_load;
+  if (!message.is_background()) preemptible_load = host_.MeasurePreemptibleLoad(peer_index);
   const bool has_room = peers_[peer_index].offer &&
-                        CountFreeHostingSlots(message.is_adoption()) > 0 &&
+                        CountFreeHostingSlots(message.is_adoption(), preemptible_load.first) > 0 &&
                         ++recent_start_count_ <= 2 * options_.max_hosting_job_count;
-  host_.StartJob(peer_index, message, has_room, CountFreeHostingBlocks());
+  const uint32_t hosted_count = host_.GetJobCount();
+  host_.StartJob(peer_index, message, has_room, CountFreeHostingBlocks(preemptible_load.second));
+  if (host_.GetJobCount() == hosted_count) return;
+  for (uint32_t count = 0; count < preemptible_load.first; ++count) {
+    if (CountForegroundJobs() <= GetHostingJobLimit(message.is_adoption()) &&
+        CountForegroundBlocks() <= engine_block_limit_)
+      break;
+    host_.ReturnNewestPreemptibleJob(peer_index);
+  }
 }
 
 void FleetGenerator::HandleDeclinedJob(uint32_t peer_index, uint64_t job_id) {

@@ -120,8 +120,13 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
     return CountOwnBlocks(std::nullopt) + host_.CountBlocks(std::nullopt);
   }
   // An adopted job already has its share of the station, so it may exceed max_hosting_job_count.
-  uint32_t CountFreeHostingSlots(bool is_adoption = false) const;
-  uint32_t CountFreeHostingBlocks() const;
+  uint32_t GetHostingJobLimit(bool is_adoption) const;
+  // `preempted_count` hosted jobs, or blocks of them, count as free.
+  uint32_t CountFreeHostingSlots(bool is_adoption = false, uint32_t preempted_count = 0) const;
+  uint32_t CountFreeHostingBlocks(uint32_t preempted_count = 0) const;
+  uint32_t CountForegroundBlocks() const {
+    return CountEngineBlocks() - MeasureBackgroundLoad().second;
+  }
   // These two need the peer's offer.
   uint32_t CountFreePeerBlocks(uint32_t peer_index) const;
   uint32_t GetMaxPeerTokenCount(uint32_t peer_index) const;
@@ -154,6 +159,8 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   void AssignJob(OwnJob own, std::optional<uint32_t> peer_index, bool is_adoption = false);
   void AssignJobs(std::vector<OwnJob> jobs);
   void MoveJobsFromEngine();
+  // Sends the foreground jobs that remain on the paused engine to peers with preemptible jobs.
+  void PreemptJobsAtPeers();
   bool IsStable(std::optional<uint32_t> peer_index) const;
   bool MayMove(const OwnJob& own) const;
   // Moves one job whose answer would end much sooner elsewhere. Returns false if there is none.

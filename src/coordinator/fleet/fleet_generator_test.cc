@@ -1,7 +1,6 @@
 #include "coordinator/fleet/fleet_generator.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "coordinator/cache/memory_plan.h"
 #include "coordinator/control/log/log_fixture.h"
@@ -304,13 +303,33 @@ TEST_F(FullPeersTest, QuestionTakesTheSlotOfItsStationsBackgroundJob) {
   ExpectFullAnswers(0);
 }
 
-// journal/bugs/hosted-batch-refuses-question.md
-TEST_F(FullPeersTest, KnownIssueBackgroundJobsOfAnotherStationKeepAQuestionOut) {
+TEST_F(FullPeersTest, QuestionsPreemptTheBackgroundJobsOfAnotherStation) {
   PauseEngine(0);
   FillPeers(1, /*is_background=*/true, 3000);
   const std::string id = StartQuestion();
-  scheduler_.RunFor(seconds(10));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountTokens(id), 5), "CountTokens");
+  scheduler_.RunFor(seconds(2));
+  EXPECT_EQ(CountTokens(id), 5);
+  StartJobs(0, 20, 1000);
+  scheduler_.RunFor(seconds(2));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(0, 48, 16, 16));
+  for (const uint32_t index : {0, 1}) ExpectFullAnswers(index);
+}
+
+TEST_F(FullPeersTest, BackgroundJobPreemptsNoJob) {
+  PauseEngine(0);
+  FillPeers(1, /*is_background=*/true, 3000);
+  starts_background_jobs_ = true;
+  const std::string id = StartQuestion();
+  scheduler_.RunFor(seconds(2));
+  EXPECT_EQ(CountTokens(id), 0);
+}
+
+TEST_F(FullPeersTest, QuestionPreemptsNoForegroundJob) {
+  PauseEngine(0);
+  FillPeers(1, /*is_background=*/false, 3000);
+  const std::string id = StartQuestion();
+  scheduler_.RunFor(seconds(2));
+  EXPECT_EQ(CountTokens(id), 0);
 }
 
 TEST_F(FleetGeneratorTest, CorrectionsStayAtHomeBesideIdlePeers) {

@@ -215,6 +215,34 @@ void FleetGenerator::MoveJobsFromEngine() {
   }
 }
 
+void FleetGenerator::PreemptJobsAtPeers() {
+  if (options_.keep_prompts_local) return;
+  std::vector<const OwnJob*> jobs;
+  for (const auto& [request_id, own] : jobs_) {
+    if (!own.job.is_background && WaitsForPeer(own)) jobs.push_back(&own);
+  }
+  std::ranges::stable_sort(jobs, {}, [](const OwnJob* own) { return own->job.submission_order; });
+  for (uint32_t index = 0; index < peers_.size() && !jobs.empty(); ++index) {
+    if (GetPeerState(index) < PeerStationState::kBusy || loop_.GetTime() < peers_[index].retry_time)
+      continue;
+    const proto::FleetOffer& offer = *peers_[index].offer;
+    PlacementTarget target = DescribeTarget(index);
+    target.free_job_count =
+        offer.preemptive_job_limit() - std::min(offer.preemptive_job_limit(), CountOwnJobs(index));
+    target.free_block_count = offer.preemptive_block_limit() -
+                              std::min(offer.preemptive_block_limit(), CountOwnBlocks(index));
+    for (const OwnJob*& waiting : jobs) {
+      if (!target.CanRun(waiting->job)) continue;
+      OwnJob own = *std::exchange(waiting, nullptr);
+      --target.free_job_count;
+      target.free_block_count -= CountJobBlocks(own.job);
+      StopJob(own.job.request_id);
+      AssignJob(std::move(own), index);
+    }
+    std::erase(jobs, nullptr);
+  }
+}
+
 bool FleetGenerator::IsStable(std::optional<uint32_t> peer_index) const {
   return !peer_index || loop_.GetTime() - peers_[*peer_index].contact_time >= kMinPlacementAge;
 }

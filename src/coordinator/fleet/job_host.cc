@@ -27,6 +27,15 @@ uint32_t JobHost::CountBlocks(std::optional<uint32_t> peer_index) const {
   return block_count;
 }
 
+std::pair<uint32_t, uint32_t> JobHost::MeasurePreemptibleLoad(uint32_t peer_index) const {
+  std::pair<uint32_t, uint32_t> load;
+  for (const auto& [request_id, hosted] : jobs_) {
+    if (hosted.IsPreemptibleBy(peer_index))
+      load = {load.first + 1, load.second + hosted.block_count};
+  }
+  return load;
+}
+
 std::optional<InferenceJob> JobHost::ReadJob(const proto::FleetJob& message) const {
   const text::TextCodec& codec = options_.codec;
   Result<sampling::InferenceParameters> parameters =
@@ -110,11 +119,20 @@ void JobHost::ReturnJobs(uint32_t peer_index) {
 }
 
 void JobHost::ReturnNewestJob() {
-  const auto newest = std::ranges::max_element(
-      jobs_, {}, [](const auto& entry) { return entry.second.start_index; });
-  engine_.StopJob(newest->first);
-  SendReturn(newest->second.peer_index, newest->second.job_id);
-  jobs_.erase(newest);
+  ReturnJob(std::ranges::max_element(jobs_, {},
+                                     [](const auto& entry) { return entry.second.start_index; }));
+}
+
+void JobHost::ReturnNewestPreemptibleJob(uint32_t peer_index) {
+  ReturnJob(std::ranges::max_element(jobs_, {}, [&](const auto& entry) {
+    return std::pair(entry.second.IsPreemptibleBy(peer_index), entry.second.start_index);
+  }));
+}
+
+void JobHost::ReturnJob(HostedJobs::iterator position) {
+  engine_.StopJob(position->first);
+  SendReturn(position->second.peer_index, position->second.job_id);
+  jobs_.erase(position);
 }
 
 void JobHost::SendReturn(uint32_t peer_index, uint64_t job_id) {

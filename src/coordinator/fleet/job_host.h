@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/transport.h"
@@ -27,6 +28,8 @@ class JobHost {
   uint32_t CountBackgroundJobs(uint32_t peer_index) const;
   // The cache blocks that the jobs of `peer_index` reserve, or those of all peers for nullopt.
   uint32_t CountBlocks(std::optional<uint32_t> peer_index) const;
+  // Returns the background jobs of all peers but `peer_index`, and the blocks that they reserve.
+  std::pair<uint32_t, uint32_t> MeasurePreemptibleLoad(uint32_t peer_index) const;
 
   // Returns the job to the peer if it is invalid, if it reserves more than `free_block_count`, or
   // unless `has_room`.
@@ -38,11 +41,17 @@ class JobHost {
   void ReturnJobs(uint32_t peer_index);
   // Returns the job that started last to its peer. There must be one.
   void ReturnNewestJob();
+  // Likewise among the jobs that MeasurePreemptibleLoad(peer_index) counts.
+  void ReturnNewestPreemptibleJob(uint32_t peer_index);
   // Sends the tokens of hosted jobs to their home stations, and ignores the others.
   void ForwardTokens(const std::vector<GeneratedToken>& tokens);
 
  private:
   struct HostedJob {
+    bool IsPreemptibleBy(uint32_t other_index) const {
+      return is_background && peer_index != other_index;
+    }
+
     uint32_t peer_index = 0;
     uint64_t job_id = 0;
     uint32_t block_count = 0;
@@ -55,6 +64,7 @@ class JobHost {
   HostedJobs::iterator FindJob(uint32_t peer_index, uint64_t job_id);
   // Returns nullopt if the job is invalid, or has a parameter that this version lacks.
   std::optional<InferenceJob> ReadJob(const proto::FleetJob& message) const;
+  void ReturnJob(HostedJobs::iterator position);
   void SendReturn(uint32_t peer_index, uint64_t job_id);
 
   const FleetOptions& options_;
