@@ -2,6 +2,7 @@
 
 #include "api/record_routes.h"
 #include "batch/batch_runner.h"
+#include "coordinator/registry/registry_replica.h"
 #include "schema/exact_json.h"
 
 namespace codedlm::api {
@@ -84,8 +85,13 @@ batch::RunnerServices MakeRunnerServices(ApiContext& context, const std::vector<
     return std::shared_ptr<void>(responder.get(),
                                  [responder](void*) { responder->CloseConnection(); });
   };
-  return {start_call, [&context](const std::string& user, const ComputeTask& task) {
+  return {start_call,
+          [&context](const std::string& user, const ComputeTask& task) {
             context.scheduler.RunOnWorker(user, [task] { return task; });
+          },
+          [&context](const std::string& user) {
+            return context.options.registry != nullptr &&
+                   context.options.registry->IsMemberRevoked(user);
           }};
 }
 
@@ -226,7 +232,7 @@ Status CreateBatch(ApiContext& context, const RouteCall& call) {
 Status ListBatches(const ApiContext& context, const RouteCall& call) {
   CODEDLM_ASSIGN_OR_RETURN(const auto batches, ListVisibleRecords<BatchValue>(context, call.user));
   batch::ResultQuota quota(context.log.GetState().GetBatchValues());
-  return SendObjectList(call, ListRecordIds(batches), /*default_limit=*/20,
+  return SendObjectList(context, call, ListRecordHeaders(batches), /*default_limit=*/20,
                         [&](size_t index) { return FormatBatch(batches[index], quota); });
 }
 

@@ -143,13 +143,25 @@ Status ListFiles(const ApiContext& context, const RouteCall& call) {
   CODEDLM_ASSIGN_OR_RETURN(auto files, ListVisibleRecords<proto::FileValue>(context, call.user));
   if (const std::string purpose = FindQueryValue(call.request.query, "purpose"); !purpose.empty())
     std::erase_if(files, [&](const proto::FileValue& file) { return GetPurpose(file) != purpose; });
-  return SendObjectList(call, ListRecordIds(files), /*default_limit=*/10000,
+  return SendObjectList(context, call, ListRecordHeaders(files), /*default_limit=*/10000,
                         [&](size_t index) { return FormatFile(files[index]); });
 }
 
+// The proxy and the SDKs repeat a deletion whose response they have not received.
+Result<proto::FileValue> FindDeletionTarget(const ApiContext& context, const RouteCall& call) {
+  const std::string& id = call.path_argument;
+  Result<proto::FileValue> file = FindVisibleRecord<proto::FileValue>(context, call.user, id);
+  if (file.GetStatus().GetCode() != StatusCode::kNotFound || !id.starts_with("file-")) return file;
+  const auto tombstone = FindVisibleRecord<proto::TombstoneValue>(context, call.user, id);
+  if (tombstone.GetStatus().GetCode() == StatusCode::kNotFound) return file;
+  if (!tombstone.IsOk()) return tombstone.GetStatus();
+  proto::FileValue deleted_file;
+  *deleted_file.mutable_header() = tombstone->header();
+  return deleted_file;
+}
+
 Status DeleteFile(ApiContext& context, const RouteCall& call) {
-  CODEDLM_ASSIGN_OR_RETURN(
-      const auto file, FindVisibleRecord<proto::FileValue>(context, call.user, call.path_argument));
+  CODEDLM_ASSIGN_OR_RETURN(const auto file, FindDeletionTarget(context, call));
   CommitRecordChange(context, call, batch::MakeFileDeletion(file), [call] {
     call.responder->SendResponse(
         MakeJsonResponse({{"id", call.path_argument}, {"object", "file"}, {"deleted", true}}));

@@ -16,6 +16,18 @@ namespace {
 constexpr int kRetentionFactor = 7;
 constexpr int64_t kMinExpirySeconds = 3600;
 
+// The last record of the previous page may have been deleted since.
+Result<proto::RecordHeader> FindCursorHeader(const ApiContext& context, const RouteCall& call,
+                                             const std::vector<proto::RecordHeader>& headers,
+                                             const std::string& id) {
+  const auto header = std::ranges::find(headers, id, &proto::RecordHeader::id);
+  if (header != headers.end()) return *header;
+  const auto tombstone = FindVisibleRecord<proto::TombstoneValue>(context, call.user, id);
+  if (tombstone.IsOk()) return tombstone->header();
+  if (tombstone.GetStatus().GetCode() != StatusCode::kNotFound) return tombstone.GetStatus();
+  return MakeParameterError("after", "an id of this list", id);
+}
+
 }  // namespace
 
 std::string FindQueryValue(std::string_view query, const std::string& name) {
@@ -93,16 +105,25 @@ Result<proto::RecordHeader> MakeRecordHeader(const ApiContext& context, const Ro
   return header;
 }
 
-Status SendObjectList(const RouteCall& call, const std::vector<std::string>& ids,
-                      size_t default_limit, const std::function<Json(size_t)>& format_object) {
+bool IsNewerRecord(const proto::RecordHeader& first, const proto::RecordHeader& second) {
+  if (first.creation_revision() == second.creation_revision()) return first.id() < second.id();
+  return first.creation_revision() > second.creation_revision();
+}
+
+Status SendObjectList(const ApiContext& context, const RouteCall& call,
+                      const std::vector<proto::RecordHeader>& headers, size_t default_limit,
+                      const std::function<Json(size_t)>& format_object) {
   const std::string& query = call.request.query;
-  std::vector<size_t> indexes(ids.size());
+  std::vector<size_t> indexes(headers.size());
   std::iota(indexes.begin(), indexes.end(), 0);
-  if (FindQueryValue(query, "order") == "asc") std::ranges::reverse(indexes);
+  const bool is_ascending = FindQueryValue(query, "order") == "asc";
+  if (is_ascending) std::ranges::reverse(indexes);
   if (const std::string id = FindQueryValue(query, "after"); !id.empty()) {
-    const auto last = std::ranges::find(indexes, id, [&](size_t index) { return ids[index]; });
-    if (last == indexes.end()) return MakeParameterError("after", "an id of this list", id);
-    indexes.erase(indexes.begin(), last + 1);
+    CODEDLM_ASSIGN_OR_RETURN(const auto cursor, FindCursorHeader(context, call, headers, id));
+    std::erase_if(indexes, [&](size_t index) {
+      return is_ascending ? !IsNewerRecord(headers[index], cursor)
+                          : !IsNewerRecord(cursor, headers[index]);
+    });
   }
   size_t limit = default_limit;
   if (const std::string text = FindQueryValue(query, "limit"); !text.empty()) {
@@ -112,8 +133,8 @@ Status SendObjectList(const RouteCall& call, const std::vector<std::string>& ids
   }
   Json list = {{"object", "list"}, {"has_more", indexes.size() > limit}, {"data", Json::array()}};
   indexes.resize(std::min(indexes.size(), limit));
-  list["first_id"] = indexes.empty() ? Json() : Json(ids[indexes.front()]);
-  list["last_id"] = indexes.empty() ? Json() : Json(ids[indexes.back()]);
+  list["first_id"] = indexes.empty() ? Json() : Json(headers[indexes.front()].id());
+  list["last_id"] = indexes.empty() ? Json() : Json(headers[indexes.back()].id());
   for (const size_t index : indexes) list["data"].push_back(format_object(index));
   call.responder->SendResponse(MakeJsonTextResponse(schema::FormatExactJson(list)));
   return {};

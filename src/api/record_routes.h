@@ -36,17 +36,20 @@ Result<proto::RecordHeader> MakeRecordHeader(const ApiContext& context, const Ro
 // Returns an empty string if `query` lacks the parameter `name`.
 std::string FindQueryValue(std::string_view query, const std::string& name);
 
-// Sends the page of `ids`, which are newest first, that the call's query selects. `format_object`
-// gets the index of each id on that page, and may return verbatim values (exact_json.h).
-Status SendObjectList(const RouteCall& call, const std::vector<std::string>& ids,
-                      size_t default_limit, const std::function<Json(size_t)>& format_object);
+// The total order of the lists.
+bool IsNewerRecord(const proto::RecordHeader& first, const proto::RecordHeader& second);
+
+// Sends the page of `headers`, which are newest first, that the call's query selects.
+// `format_object` gets each index on that page, and may return verbatim values (exact_json.h).
+Status SendObjectList(const ApiContext& context, const RouteCall& call,
+                      const std::vector<proto::RecordHeader>& headers, size_t default_limit,
+                      const std::function<Json(size_t)>& format_object);
 
 template <typename Record>
-std::vector<std::string> ListRecordIds(const std::vector<Record>& records) {
-  std::vector<std::string> ids(records.size());
-  std::ranges::transform(records, ids.begin(),
-                         [](const Record& record) { return record.header().id(); });
-  return ids;
+std::vector<proto::RecordHeader> ListRecordHeaders(const std::vector<Record>& records) {
+  std::vector<proto::RecordHeader> headers(records.size());
+  std::ranges::transform(records, headers.begin(), &Record::header);
+  return headers;
 }
 
 // Returns the records that the caller may see, newest first. A file must be complete.
@@ -57,9 +60,7 @@ Result<std::vector<Record>> ListVisibleRecords(const ApiContext& context, const 
                                                       user == kAdministratorUser ? "" : user));
   if constexpr (std::is_same_v<Record, proto::FileValue>)
     std::erase_if(records, std::not_fn(&Record::is_complete));
-  std::ranges::stable_sort(records, std::greater(), [](const Record& record) {
-    return record.header().creation_revision();
-  });
+  std::ranges::sort(records, IsNewerRecord, &Record::header);
   return records;
 }
 

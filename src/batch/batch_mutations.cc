@@ -1,5 +1,7 @@
 #include "batch/batch_mutations.h"
 
+#include "coordinator/control/state/mutations.h"
+
 namespace codedlm::batch {
 namespace {
 
@@ -11,8 +13,10 @@ using Puts = std::vector<store::Transaction::Put>;
 
 // The data of one transaction stops growing at these sizes, so that it delays no token for long.
 constexpr size_t kMaxCommitBytes = 96 << 10;
-constexpr size_t kMaxCommitPutCount = coordinator::kMaxMutationOperations - 8;
+// A result and its delivery take two writes and two conditions.
+constexpr size_t kMaxCommitPutCount = (coordinator::kMaxMutationOperations - 8) / 2;
 constexpr int64_t kUploadExpirySeconds = 600;
+constexpr int64_t kTombstoneExpirySeconds = 600;
 
 // `plan` adds the next writes to an empty transaction, or none if the change is complete. They are
 // conditional on the key `subject`.
@@ -40,6 +44,14 @@ store::Transaction::Put EncodeRecord(const Record& record) {
 Status SetExpiry(const ValueTree& values, int64_t retention_seconds, proto::RecordHeader& header) {
   CODEDLM_ASSIGN_OR_RETURN(const int64_t clock_seconds, ReadClockSeconds(values));
   header.set_expiry_seconds(clock_seconds + kClockInterval.count() + retention_seconds);
+  return {};
+}
+
+Status PlanTombstone(const ValueTree& values, const proto::RecordHeader& header, Puts& puts) {
+  proto::TombstoneValue tombstone;
+  *tombstone.mutable_header() = header;
+  CODEDLM_RETURN_IF_ERROR(SetExpiry(values, kTombstoneExpirySeconds, *tombstone.mutable_header()));
+  puts.push_back(EncodeRecord(tombstone));
   return {};
 }
 
@@ -157,8 +169,11 @@ void PlanRestart(BatchValue batch, const std::string& model_digest, store::Trans
   step.puts.push_back(EncodeRecord(batch));
 }
 
-Status PlanResults(const ValueTree& values, BatchValue batch,
-                   const std::vector<LineResult>& results, int64_t unix_seconds, Puts& puts) {
+Status PlanResults(const StationState& state, BatchValue batch,
+                   const std::vector<LineResult>& results, int64_t unix_seconds,
+                   store::Transaction& step) {
+  const ValueTree& values = state.GetBatchValues();
+  Puts& puts = step.puts;
   const std::string user = batch.header().user();
   ResultQuota quota(values);
   uint64_t bytes = 0;
@@ -186,6 +201,7 @@ Status PlanResults(const ValueTree& values, BatchValue batch,
         UserKeys(user).MakeDataKey(MakeResultFileId(batch, result.is_error), result.line_number),
         result.text));
     AddResultTotals(result, batch);
+    coordinator::MakeDelivery(result.request_id, /*covers_failed_audit=*/true).plan(state, step);
   }
   if (batch.outputs().line_count() + batch.errors().line_count() == batch.request_count())
     batch.set_state(BatchValue::COMPLETED);
@@ -228,7 +244,7 @@ Mutation MakeFileDeletion(const FileValue& file) {
                            batch.header().id());
         }
         step.deleted_prefixes = {key, UserKeys(header.user()).MakeDataDirectory(header.id())};
-        return {};
+        return PlanTombstone(state.GetBatchValues(), header, step.puts);
       });
 }
 
@@ -239,14 +255,14 @@ Mutation MakeBatchCreation(const BatchValue& batch) {
                       });
 }
 
-Mutation MakeResultCommit(const BatchValue& batch, std::vector<LineResult> results,
+Mutation MakeResultCommit(const BatchValue& batch,
+                          std::shared_ptr<const std::vector<LineResult>> results,
                           int64_t unix_seconds) {
   const std::string key = MakeRecordKey(batch);
   std::string model_digest;
-  for (const LineResult& result : results) {
+  for (const LineResult& result : *results) {
     if (!result.model_digest.empty()) model_digest = result.model_digest;
   }
-  const auto shared_results = std::make_shared<const std::vector<LineResult>>(std::move(results));
   return MakeMutation(key, [=](const StationState& state, store::Transaction& step) -> Status {
     const ValueTree& values = state.GetBatchValues();
     CODEDLM_ASSIGN_OR_RETURN(BatchValue current, ReadRecord<BatchValue>(values, key));
@@ -256,7 +272,7 @@ Mutation MakeResultCommit(const BatchValue& batch, std::vector<LineResult> resul
       PlanRestart(std::move(current), model_digest, step);
       return {};
     }
-    return PlanResults(values, std::move(current), *shared_results, unix_seconds, step.puts);
+    return PlanResults(state, std::move(current), *results, unix_seconds, step);
   });
 }
 
@@ -279,10 +295,27 @@ Mutation MakeBatchCancellation(const BatchValue& batch, int64_t unix_seconds,
 
 Mutation MakeBatchDeletion(const BatchValue& batch) {
   const std::string key = MakeRecordKey(batch);
-  return MakeMutation(key, [key](const StationState& state, store::Transaction& step) {
-    if (state.GetBatchValues().FindEntry(key) != nullptr) step.deleted_prefixes = {key};
-    return Status();
-  });
+  return MakeMutation(
+      key, [key, header = batch.header()](const StationState& state, store::Transaction& step) {
+        if (state.GetBatchValues().FindEntry(key) == nullptr) return Status();
+        step.deleted_prefixes = {key};
+        return PlanTombstone(state.GetBatchValues(), header, step.puts);
+      });
+}
+
+Mutation MakeTombstoneDeletion(const proto::TombstoneValue& tombstone) {
+  const std::string key = MakeRecordKey(tombstone);
+  return MakeMutation(key,
+                      [key, expiry_seconds = tombstone.header().expiry_seconds()](
+                          const StationState& state, store::Transaction& step) -> Status {
+                        if (state.GetBatchValues().FindEntry(key) == nullptr) return {};
+                        CODEDLM_ASSIGN_OR_RETURN(
+                            const auto current,
+                            ReadRecord<proto::TombstoneValue>(state.GetBatchValues(), key));
+                        if (current.header().expiry_seconds() == expiry_seconds)
+                          step.deleted_prefixes = {key};
+                        return {};
+                      });
 }
 
 Mutation MakeClockAdvance(int64_t seconds) {

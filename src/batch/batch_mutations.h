@@ -18,7 +18,7 @@ Status AdoptIncompleteUpload(const coordinator::ValueTree& values, proto::FileVa
 // The file becomes complete with its last chunk. Fails with kResourceExhausted at a quota.
 coordinator::Mutation MakeUpload(const proto::FileValue& file,
                                  std::shared_ptr<const std::vector<std::string>> chunks);
-// Fails with kConflict while an active batch has the file as its input.
+// Leaves a tombstone. Fails with kConflict while an active batch has the file as its input.
 coordinator::Mutation MakeFileDeletion(const proto::FileValue& file);
 
 // Sets request_count and key_digest. Fails with kNotFound without the input file, and with
@@ -31,19 +31,24 @@ struct LineResult {
   std::string text;          // A line of the output file or of the error file.
   Json usage;                // Of the response's body.
   std::string model_digest;  // Empty if the line has not become a request.
+  std::string request_id;    // Likewise.
 };
 
 // Stores those `results` whose lines have none, unless the batch has ended. The batch ends with its
 // last result, or fails at its own limit. Fails with kResourceExhausted while other files leave no
-// room. Only answers of the last one's model are kept, also among the stored results.
+// room. Only answers of the last one's model are kept, also among the stored results. The
+// transaction that stores a result also records the delivery of its request.
 coordinator::Mutation MakeResultCommit(const proto::BatchValue& batch,
-                                       std::vector<LineResult> results, int64_t unix_seconds);
+                                       std::shared_ptr<const std::vector<LineResult>> results,
+                                       int64_t unix_seconds);
 // `error_code` is empty if a user cancels the batch.
 coordinator::Mutation MakeBatchCancellation(const proto::BatchValue& batch, int64_t unix_seconds,
                                             std::string error_code = "",
                                             std::string error_message = "");
-// For a batch that has ended. Its files have their own expiry.
+// For a batch that has ended. Leaves a tombstone. Its files have their own expiry.
 coordinator::Mutation MakeBatchDeletion(const proto::BatchValue& batch);
+// For an expired `tombstone`. Keeps a later one of the same id.
+coordinator::Mutation MakeTombstoneDeletion(const proto::TombstoneValue& tombstone);
 
 // Does nothing unless the clock is behind `seconds`.
 coordinator::Mutation MakeClockAdvance(int64_t seconds);

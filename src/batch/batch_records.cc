@@ -30,6 +30,11 @@ std::string MakeRecordKey(const proto::BatchValue& batch) {
   return UserKeys(batch.header().user()).MakeBatchKey(batch.header().id());
 }
 
+std::string MakeRecordKey(const proto::TombstoneValue& tombstone) {
+  return UserKeys(tombstone.header().user()).GetDirectory() +
+         kRecordDirectory<proto::TombstoneValue> + tombstone.header().id();
+}
+
 // No id may be a prefix of another, because the store deletes by prefix.
 std::string MakeResultFileId(const proto::BatchValue& batch, bool is_error) {
   return fmt::format("file-{}-{}", batch.header().id(), is_error ? "errors" : "output");

@@ -14,6 +14,7 @@
 //   batch/user/USER/file/ID         FileValue
 //   batch/user/USER/batch/ID        BatchValue, which each commit of results rewrites
 //   batch/user/USER/data/ID/INDEX   Whole lines of the file ID. Results have their line's number
+//   batch/user/USER/deleted/ID      TombstoneValue, which version 0.5.0 ignores
 
 namespace codedlm::batch {
 
@@ -52,11 +53,14 @@ class UserKeys {
 template <typename Record>
 inline constexpr const char* kRecordDirectory =
     std::is_same_v<Record, proto::FileValue> ? "file/" : "batch/";
+template <>
+inline constexpr const char* kRecordDirectory<proto::TombstoneValue> = "deleted/";
 
 // Returns the directory of `user`, or those of all users if it is empty.
 std::vector<std::string> ListUserDirectories(const ValueTree& values, const std::string& user);
 std::string MakeRecordKey(const proto::FileValue& file);
 std::string MakeRecordKey(const proto::BatchValue& batch);
+std::string MakeRecordKey(const proto::TombstoneValue& tombstone);
 std::string MakeResultFileId(const proto::BatchValue& batch, bool is_error);
 bool HasResult(const ValueTree& values, const proto::BatchValue& batch, uint32_t line_number);
 
@@ -73,7 +77,7 @@ Result<Record> ReadRecord(const ValueTree& values, const std::string& key) {
   return MakeError(StatusCode::kIoError, "the value of the key {} has an unknown format", key);
 }
 
-// Returns the files or the batches of `user`, or those of all users if it is empty.
+// Returns the records of `user`, or those of all users if it is empty.
 template <typename Record>
 Result<std::vector<Record>> ListRecords(const ValueTree& values, const std::string& user) {
   std::vector<Record> records;

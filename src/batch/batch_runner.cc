@@ -34,7 +34,9 @@ std::string JoinJsonLines(std::string text) {
 
 LineResult FormatResult(const std::string& batch_id, const InputLine& line,
                         const LineResponse& response) {
-  LineResult result{.line_number = line.number, .is_error = response.status != 200};
+  LineResult result{.line_number = line.number,
+                    .is_error = response.status != 200,
+                    .request_id = response.request_id};
   std::string outcome;
   if (response.body.size() > kMaxResponseBytes) {
     result.is_error = true;
@@ -113,6 +115,7 @@ Status BatchRunner::UpdateRuns(const coordinator::StationStatus& station) {
     return has_no_line || !active_ids.contains(entry.first);
   });
   CancelObsoleteRequests(active_ids);
+  ReleaseObsoleteAnswers(active_ids);
   return {};
 }
 
@@ -120,6 +123,7 @@ bool BatchRunner::IsKeyRevoked(const proto::BatchValue& batch) const {
   const coordinator::StationState& state = log_.GetState();
   const auto key = state.GetApiKeys().find(batch.header().user());
   return state.IsUserRevoked(batch.header().user()) ||
+         services_.is_member_revoked(batch.header().user()) ||
          (key != state.GetApiKeys().end() &&
           ViewText(key->second.key_digest) != batch.key_digest());
 }
@@ -137,6 +141,18 @@ void BatchRunner::CancelObsoleteRequests(const std::set<std::string>& active_bat
   }
 }
 
+// A batch that ends early stores no further result, so nothing else would record these deliveries.
+void BatchRunner::ReleaseObsoleteAnswers(const std::set<std::string>& active_batch_ids) {
+  size_t released_count = 0;
+  for (const auto& [order, entry] : log_.GetState().GetFinishedRequests()) {
+    const std::string& batch_id = entry->record->spec.batch_id;
+    if (!entry->AwaitsDelivery() || batch_id.empty() || active_batch_ids.contains(batch_id))
+      continue;
+    log_.RecordDelivery(entry->record->id);
+    if (++released_count == kMaxOpenLineCount) return;
+  }
+}
+
 Status BatchRunner::AdvanceClock(Duration elapsed) {
   unsaved_clock_time_ += elapsed;
   if (unsaved_clock_time_ < kClockInterval) return {};
@@ -144,7 +160,8 @@ Status BatchRunner::AdvanceClock(Duration elapsed) {
   CODEDLM_ASSIGN_OR_RETURN(const int64_t seconds, ReadClockSeconds(GetValues()));
   CommitOnce(MakeClockAdvance(seconds + kClockInterval.count()));
   CODEDLM_RETURN_IF_ERROR(DeleteExpiredRecords(MakeFileDeletion));
-  return DeleteExpiredRecords(MakeBatchDeletion);
+  CODEDLM_RETURN_IF_ERROR(DeleteExpiredRecords(MakeBatchDeletion));
+  return DeleteExpiredRecords(MakeTombstoneDeletion);
 }
 
 template <typename Record>
@@ -245,38 +262,25 @@ void BatchRunner::HandleResponse(Run& run, uint32_t line_number, const LineRespo
     run.waiting_lines.push_front(std::move(run.open_lines.extract(line_number).mapped()));
     return;
   }
-  line.request_id = response.request_id;
   run.results.push_back(FormatResult(run.batch.header().id(), line.input, response));
   if (entry != nullptr) run.results.back().model_digest = ViewText(model_digest_);
   CommitResults(run);
 }
 
-// A request stays undelivered, and so retained, until the store has its result.
 void BatchRunner::CommitResults(Run& run) {
-  if (run.results.empty() || std::exchange(run.is_committing, true)) return;
-  const auto on_done = [this, &run, count = std::ssize(run.results)](const Status& status) {
+  if (run.commit_results == nullptr && !run.results.empty())
+    run.commit_results = std::make_shared<std::vector<LineResult>>(std::exchange(run.results, {}));
+  if (run.commit_results == nullptr || std::exchange(run.is_committing, true)) return;
+  const auto on_done = [this, &run](const Status& status) {
     run.is_committing = false;
     if (!status.IsOk()) return HandleError(status);  // The next tick repeats the commit.
-    for (const LineResult& result : std::span(run.results).first(count))
-      run.open_lines.erase(result.line_number);
-    run.results.erase(run.results.begin(), run.results.begin() + count);
+    for (const LineResult& result : *run.commit_results) run.open_lines.erase(result.line_number);
+    run.commit_results.reset();
     CommitResults(run);
     StartLines();
   };
-  std::set<std::string> request_ids;
-  for (const LineResult& result : run.results)
-    request_ids.insert(run.open_lines.at(result.line_number).request_id);
-  request_ids.erase("");
-  const coordinator::RequestLog::StatusCallback continue_run = run.guard.WrapCallback(on_done);
-  // The last results end the batch, so a tick can erase the run before their commit is confirmed.
-  log_.CommitUserChange(
-      "", MakeResultCommit(run.batch, run.results, GetUnixSeconds(loop_)),
-      guard_.WrapCallback([this, request_ids, continue_run](const Status& status) {
-        if (status.IsOk()) {
-          for (const std::string& id : request_ids) log_.RecordDelivery(id);
-        }
-        continue_run(status);
-      }));
+  log_.CommitUserChange("", MakeResultCommit(run.batch, run.commit_results, GetUnixSeconds(loop_)),
+                        run.guard.WrapCallback(on_done));
 }
 
 void BatchRunner::CommitOnce(coordinator::Mutation mutation) {

@@ -20,7 +20,7 @@ struct LineResponse {
   std::string body;        // It may be truncated if it exceeds kMaxResponseBytes.
 };
 
-// How the runner reaches the API. Neither function calls back from inside a call.
+// How the runner reaches the API. No function calls back from inside a call.
 struct RunnerServices {
   // Posts `body` to the batch's endpoint as its user. Destroying the result ends the call, but not
   // its request.
@@ -28,6 +28,8 @@ struct RunnerServices {
                                       std::string body, std::function<void(LineResponse)> on_done)>
       start_call;
   std::function<void(const std::string& user, ComputeTask task)> run_on_worker;
+  // The revocation of a name or an ID names no user, so only the registry can apply it.
+  std::function<bool(const std::string& user)> is_member_revoked = [](auto&) { return false; };
 };
 
 // While its coordinator is the assigner, it is a client that submits the lines of all active
@@ -50,7 +52,6 @@ class BatchRunner {
     InputLine input;
     uint32_t attempt_index = 0;
     std::shared_ptr<void> call;
-    std::string request_id;  // Of the finished request that has given the result.
   };
   struct Run {
     proto::BatchValue batch;  // Only its constant members are used.
@@ -59,7 +60,9 @@ class BatchRunner {
     bool is_reading = false;
     std::deque<Line> waiting_lines;
     std::map<uint32_t, Line> open_lines;  // By number; until their results are stored.
-    std::vector<LineResult> results;      // Not stored yet.
+    std::vector<LineResult> results;      // In no commit yet.
+    // Null, or the results of a commit that is pending or must be repeated.
+    std::shared_ptr<const std::vector<LineResult>> commit_results;
     bool is_committing = false;
     TimePoint retry_time;  // No line starts before it.
     CallbackGuard guard;
@@ -70,6 +73,7 @@ class BatchRunner {
   Status UpdateRuns(const coordinator::StationStatus& station);
   bool IsKeyRevoked(const proto::BatchValue& batch) const;
   void CancelObsoleteRequests(const std::set<std::string>& active_batch_ids);
+  void ReleaseObsoleteAnswers(const std::set<std::string>& active_batch_ids);
   Status AdvanceClock(Duration elapsed);
   template <typename Record>
   Status DeleteExpiredRecords(coordinator::Mutation (*make_deletion)(const Record&));

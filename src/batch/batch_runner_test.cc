@@ -78,6 +78,16 @@ class BatchRunnerTest : public coordinator::RequestLogTest {
         [&](auto on_done) { GetLog(id).CommitUserChange("", mutation, on_done); });
   }
 
+  Status CommitResults(const BatchValue& batch, std::vector<LineResult> results, uint32_t id = 2) {
+    const auto shared_results = std::make_shared<std::vector<LineResult>>(std::move(results));
+    return CommitChange(MakeResultCommit(batch, shared_results, 0), id);
+  }
+
+  size_t CountDeliveredRequests() {
+    return std::ranges::count_if(GetLog(2).GetState().GetFinishedRequests(),
+                                 [](const auto& entry) { return !entry.second->is_undelivered; });
+  }
+
   proto::RecordHeader MakeHeader(const std::string& user) {
     proto::RecordHeader header;
     header.set_id(fmt::format("{:04}", ++record_count_));
@@ -165,11 +175,31 @@ TEST_F(BatchRunnerTest, EachLineHasOneRequestAndOneResultThroughRestarts) {
   EXPECT_EQ(GetLog(2).ListRequests().size(), 700);
 }
 
+TEST_F(BatchRunnerTest, StoredResultsAreDeliveredAlthoughTheirRunnerIsLost) {
+  const BatchValue batch = CreateBatch(400);
+  WaitForResults(batch, 1);
+  KillCoordinator(0);
+  WaitForResults(batch, 200);
+  ASSERT_EQ(ReadBatch(batch).state(), BatchValue::ACTIVE);
+  EXPECT_EQ(CountDeliveredRequests(), ReadBatch(batch).outputs().line_count());
+}
+
+TEST_F(BatchRunnerTest, CancelledBatchLeavesNoUndeliveredAnswer) {
+  const BatchValue batch = CreateBatch(10);
+  ASSERT_TRUE(RunUntil([&] { return CountStarts() == 10; }));
+  for (auto& runner : runners_) runner.reset();
+  ASSERT_TRUE(RunUntil([&] { return GetLog(2).GetState().GetFinishedRequests().size() == 10; }));
+  ASSERT_TRUE(CommitChange(MakeBatchCancellation(batch, 0)).IsOk());
+  for (uint32_t id = 0; id < 3; ++id) StartRunner(id);
+  RunFor(3);
+  EXPECT_EQ(CountDeliveredRequests(), 10);
+}
+
 TEST_F(BatchRunnerTest, RepeatedCommitOfAResultCountsOnce) {
   SetPauseReason("no devices");
   const BatchValue batch = CreateBatch(2);
   for (const uint32_t id : {0, 1})
-    EXPECT_TRUE(CommitChange(MakeResultCommit(batch, {{1, id == 1, "result\n"}}, 0), id).IsOk());
+    EXPECT_TRUE(CommitResults(batch, {{1, id == 1, "result\n"}}, id).IsOk());
   RunFor(1);
   EXPECT_EQ(ReadBatch(batch).outputs().line_count(), 1);
   EXPECT_EQ(ReadBatch(batch).errors().line_count(), 0);
@@ -264,7 +294,7 @@ TEST_F(BatchRunnerTest, ResultOfAnotherModelReplacesAllEarlierOnes) {
   SetPauseReason("no devices");
   const BatchValue batch = CreateBatch(3);
   const auto commit_results = [&](std::vector<LineResult> results) {
-    EXPECT_TRUE(CommitChange(MakeResultCommit(batch, std::move(results), 0)).IsOk());
+    EXPECT_TRUE(CommitResults(batch, std::move(results)).IsOk());
   };
   commit_results({{.line_number = 1, .text = "old", .model_digest = "old"}});
   commit_results({{.line_number = 2, .text = "old", .model_digest = "old"},
@@ -347,6 +377,10 @@ TEST_F(BatchRunnerTest, RetentionStartsAtTheEndAndContinuesAfterARestart) {
   for (uint32_t id = 0; id < 3; ++id) KillCoordinator(id);
   for (uint32_t id = 0; id < 3; ++id) RestartCoordinator(id);
   RunFor(190);
+  // Only the tombstones of the batch, its input and its output remain.
+  EXPECT_EQ(ListRecords<proto::TombstoneValue>(GetValues(), "user")->size(), 3);
+  EXPECT_EQ(GetValues().GetTotals(kUsersDirectory).key_count, 3);
+  RunFor(720);
   EXPECT_EQ(GetValues().GetTotals(kUsersDirectory).key_count, 0);
 }
 

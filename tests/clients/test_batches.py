@@ -133,6 +133,33 @@ def test_repeated_creation_returns_its_batch_after_the_input_is_deleted(shared_s
     assert repeated.id == batch.id
 
 
+@pytest.mark.parametrize("order", ["asc", "desc"])
+def test_paging_continues_after_a_deleted_file(shared_station, order):
+    client = connect_user(shared_station, f"pager-{order}")
+    upload = {"file": ("notes.jsonl", encode_lines([make_note(0)])), "purpose": "batch"}
+    ids = [client.files.create(**upload).id for _ in range(7)][:: 1 if order == "asc" else -1]
+    listed_ids = []
+    for file in client.files.list(limit=2, order=order):
+        listed_ids.append(file.id)
+        if file.id != ids[0]:
+            client.files.delete(file.id)
+    assert listed_ids == ids
+    assert [file.id for file in client.files.list()] == ids[:1]
+    with pytest.raises(openai.BadRequestError, match="'after'"):
+        connect_user(shared_station, f"other-{order}").files.list(after=ids[1])
+
+
+def test_repeated_deletion_succeeds_at_another_coordinator(shared_station):
+    client = connect_user(shared_station, "deleter")
+    upload = ("notes.jsonl", encode_lines([make_note(0)]))
+    file = client.files.create(file=upload, purpose="batch")
+    for replica in shared_station.replicas[:2]:
+        assert client.with_options(base_url=f"{replica.url}/v1").files.delete(file.id).deleted
+    for call in (client.files.retrieve, connect_user(shared_station, "dee").files.delete):
+        with pytest.raises(openai.NotFoundError):
+            call(file.id)
+
+
 def test_invalid_body_fails_only_its_line(shared_station):
     client = connect_user(shared_station, "ada", replica_index=1)
     bodies = [{"input": "Frost?", "max_output_tokens": count} for count in (2, 0)]

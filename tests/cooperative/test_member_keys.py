@@ -11,6 +11,7 @@ import urllib.request
 from base64 import b64decode
 from contextlib import ExitStack, suppress
 
+import openai
 import pytest
 
 from clock_offset import make_clock_launcher
@@ -148,6 +149,25 @@ def test_directory_from_a_backup_revokes_a_later_key(cooperative, tiny_model, tm
         assert parse_keys(run_key_command(cooperative, "export")) == keys
         with pytest.raises(HttpStatusError, match="HTTP 403"):
             ApiClient(station.replicas[0].url, keys["Member 3"]).fetch_json("/v1/keys")
+
+
+def test_revoked_name_cancels_the_idle_batch_of_an_unlisted_key(cooperative, tiny_model, tmp_path):
+    key = run_key_command(shutil.copytree(cooperative, tmp_path / "laptop"), "create", "Li")
+    with start_station(tiny_model, cooperative / "stations/north", ONE_COORDINATOR) as station:
+        replica = station.replicas[0]
+        run_station_command(cooperative, "drain", "--station")
+        client = openai.OpenAI(base_url=f"{replica.url}/v1", api_key=key)
+        upload = ("a.jsonl", b'{"custom_id": 1, "body": {"prompt": "a", "max_tokens": 1}}')
+        batch = client.batches.create(
+            input_file_id=client.files.create(file=upload, purpose="batch").id,
+            endpoint="/v1/completions",
+            completion_window="24h",
+        )
+        with pytest.raises(LoadToolError, match="it is revoked all the same"):
+            run_key_command(cooperative, "revoke", "Li")
+        path = f"/v1/batches/{batch.id}"
+        wait_until(lambda: replica.fetch_json(path)["status"] == "cancelled", "the batch ends", 30)
+        assert replica.fetch_json(path)["errors"]["data"][0]["code"] == "key_revoked"
 
 
 def test_directory_from_a_backup_issues_no_key_for_a_known_name(cooperative, tiny_model, tmp_path):

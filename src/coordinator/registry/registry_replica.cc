@@ -53,6 +53,10 @@ std::optional<std::string> RegistryReplica::FindUser(std::string_view key) {
   return IsStationRemoved() || registry_.IsKeyRevoked(*user) ? std::nullopt : user;
 }
 
+bool RegistryReplica::IsMemberRevoked(const std::string& user) const {
+  return cooperative::GetMemberName(user) != user && registry_.IsKeyRevoked(user);
+}
+
 Status RegistryReplica::CheckPeersKnown() {
   if (has_read_store_) return {};
   CODEDLM_RETURN_IF_ERROR(log_.CheckStoreAccess());
@@ -140,8 +144,7 @@ void RegistryReplica::CancelRevokedRequests() {
   }
   for (const std::string& user : users) {
     const std::string name = "user/" + user;
-    if (cooperative::GetMemberName(user) != user && registry_.IsKeyRevoked(user) &&
-        !log_.GetRegistryEntries().contains(name)) {
+    if (IsMemberRevoked(user) && !log_.GetRegistryEntries().contains(name)) {
       log_.PutRegistryEntry({.name = name, .revoked_user = user}, [](const Status&) {});
     }
   }

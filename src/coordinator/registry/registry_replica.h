@@ -32,6 +32,8 @@ class RegistryReplica final : private TransportHandler {
   // Returns the user of a member key, unless this copy or the log's mirror has its revocation.
   // After a start, no key is valid until the store has been read.
   std::optional<std::string> FindUser(std::string_view key);
+  // Whether `user` has a member key that this copy revokes, also by its name or ID.
+  bool IsMemberRevoked(const std::string& user) const;
   // Succeeds once the store has been read since the start, and `on_changed` has reported its peers.
   Status CheckPeersKnown();
   // A removed station gets no further revocations, so no member key is valid there.
