@@ -114,7 +114,7 @@ const kernels::MatrixInput& ShareMultiplier::PackInput(uint32_t first_block, uin
       rows.push_back(&member->input_[row * layout.column_count + columns.first_column]);
   }
   packed.key = key_;
-  packed.input.AssignRows(rows, columns.column_count);
+  packed.input.AssignRows(rows, columns.column_count, members_.front()->shard_);
   return packed.input;
 }
 
