@@ -74,6 +74,10 @@ template <bool kStartsRun, bool kEndsRun, size_t kInputCount>
         vbroadcastss .Linput * 16(%[input]), %[lanes1]
         vpmaddubsw %[lanes1], %[values00], %[lanes0]
         vpmaddubsw %[lanes1], %[values01], %[lanes1]
+        .if %c[starts_run] == 0
+          vpaddw .Linput * 64(%[memory]), %[lanes0], %[lanes0]
+          vpaddw .Linput * 64 + 32(%[memory]), %[lanes1], %[lanes1]
+        .endif
         vbroadcastss .Linput * 16 + 4(%[input]), %[products1]
         vpmaddubsw %[products1], %[values10], %[products0]
         vpmaddubsw %[products1], %[values11], %[products1]
@@ -89,10 +93,6 @@ template <bool kStartsRun, bool kEndsRun, size_t kInputCount>
         vpmaddubsw %[products1], %[values31], %[products1]
         vpaddw %[products0], %[lanes0], %[lanes0]
         vpaddw %[products1], %[lanes1], %[lanes1]
-        .if %c[starts_run] == 0
-          vpaddw .Linput * 64(%[memory]), %[lanes0], %[lanes0]
-          vpaddw .Linput * 64 + 32(%[memory]), %[lanes1], %[lanes1]
-        .endif
         .set .Loutput, (.Linput + %c[ends_run] * %c[input_count]) * 64
         .if %c[ends_run]
           vpmaddwd %[factor], %[lanes0], %[lanes0]
