@@ -98,8 +98,9 @@ Result<WeightShardView> WeightShardView::Parse(ByteView bytes) {
                      "weight shard has format version {} and code version {}; expected {} and {}",
                      header.format_version, header.code_version, kShardFormatVersion, kCodeVersion);
   }
-  CODEDLM_ASSIGN_OR_RETURN(const kernels::PackedMatrixView matrix,
+  CODEDLM_ASSIGN_OR_RETURN(kernels::PackedMatrixView matrix,
                            kernels::PackedMatrixView::Parse(bytes.subspan(sizeof(header))));
+  matrix.MeasureValues();
   return WeightShardView(header.identity, matrix);
 }
 

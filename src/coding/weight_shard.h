@@ -52,8 +52,9 @@ uint64_t ComputeWeightShardSizeBound(const Code& code, const model::ModelConfig&
 class WeightShardView {
  public:
   // Checks the format and everything that memory safety depends on, but not the values: the caller
-  // checks the digest of `bytes`, and compares GetIdentity() with what it expects. `bytes` must
-  // start at a multiple of 4; a multiple of 64 is fastest.
+  // checks the digest of `bytes`, and compares GetIdentity() with what it expects. It measures the
+  // values, so those must not change afterwards. `bytes` must start at a multiple of 4; a multiple
+  // of 64 is fastest.
   static Result<WeightShardView> Parse(ByteView bytes);
 
   const ShardIdentity& GetIdentity() const { return identity_; }

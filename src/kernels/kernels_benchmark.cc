@@ -170,7 +170,7 @@ void MeasureMultiply(benchmark::State& state, const MultiplyCase& shape) {
   for (size_t offset = 0; offset + bytes.size() <= footprint; offset += bytes.size()) {
     const std::span<uint8_t> copy = GetStreamMemory().subspan(offset, bytes.size());
     std::ranges::copy(bytes, copy.begin());
-    copies.push_back(*PackedMatrixView::Parse(copy));
+    copies.emplace_back(*PackedMatrixView::Parse(copy)).MeasureValues();
   }
   // A rotated input is Gaussian, and its largest magnitude is about 4 deviations.
   const auto values = DrawGaussianValues<int8_t>(input_count * column_count, limit / 4, limit);

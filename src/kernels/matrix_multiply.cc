@@ -7,7 +7,7 @@
 #include "kernels/packed_input.h"
 #include "kernels/panel_layout.h"
 #include "kernels/simd.h"
-#include "kernels/strassen_input.h"
+#include "kernels/uniform_runs.h"
 
 namespace codedlm::kernels {
 
@@ -42,7 +42,8 @@ class Multiplication {
         columns_(columns),
         layout_(matrix.GetRowCount(), matrix.GetColumnCount(), matrix.GetValueBits()),
         packed_input_(input.GetPackedInput()),
-        strassen_input_(input.GetStrassenInput()),
+        uniform_runs_(input.GetUniformRuns()),
+        uses_uniform_runs_(uniform_runs_.CanMultiply(matrix, columns.first_column)),
         overflow_multiplier_(matrix, columns, packed_input_),
         outputs_(outputs),
         adds_(adds),
@@ -78,14 +79,7 @@ class Multiplication {
     for (size_t row = first_row; row < end_row; row += kBatchRows) {
       const size_t row_count = std::min(kBatchRows, end_row - row);
       overflow_multiplier_.PrefetchEntries({row, row_count});
-      size_t offset = 0;
-      if (layout_.low.bits == 5 && !strassen_input_.IsEmpty()) {
-        for (; offset + kPanelRows < row_count; offset += 2 * kPanelRows) {
-          MultiplyPanelPair({row + offset, std::min(2 * kPanelRows, row_count - offset)},
-                            low + offset);
-        }
-      }
-      for (; offset < row_count; offset += strip_rows) {
+      for (size_t offset = 0; offset < row_count; offset += strip_rows) {
         const RowRange strip = {row + offset, std::min(strip_rows, row_count - offset)};
         MultiplyPlane(layout_.low, strip, low + offset);
         if (high != nullptr) MultiplyPlane(layout_.high, strip, high + offset);
@@ -146,20 +140,16 @@ class Multiplication {
     return GetOffset(plane, end_row == rows_.first_row + rows_.row_count ? next_row_ : end_row);
   }
 
-  void MultiplyPanelPair(RowRange strip, int32_t* output) const {
-    const auto* bytes = reinterpret_cast<const int8_t*>(matrix_.GetBytes().data());
-    strassen_input_.MultiplyPanels(
-        {.lines = bytes + GetOffset(layout_.low, strip.first_row),
-         .panel_stride = layout_.low.panel_size,
-         .next_address = reinterpret_cast<uintptr_t>(bytes) + GetNextOffset(layout_.low, strip)},
-        output, kBatchRows);
-  }
-
   void MultiplyPlane(const PlaneLayout& plane, RowRange strip, int32_t* output) const {
     const auto* segment = reinterpret_cast<const int8_t*>(matrix_.GetBytes().data());
     const size_t panel_count = DivideRoundingUp(strip.row_count, kPanelRows);
     const size_t strip_offset = GetOffset(plane, strip.first_row);
     const size_t next_strip_offset = GetNextOffset(plane, strip);
+    if (uses_uniform_runs_) {
+      return uniform_runs_.MultiplyPanel(
+          {segment + strip_offset, reinterpret_cast<uintptr_t>(segment) + next_strip_offset},
+          output, kBatchRows);
+    }
     const size_t step_size = internal::GetPanelSize(kStepColumns, plane.bits);
     const size_t step_count =
         RoundUp(columns_.column_count, internal::GetBlockColumns(plane.bits)) / kStepColumns;
@@ -193,7 +183,8 @@ class Multiplication {
   ColumnRange columns_;
   internal::MatrixLayout layout_;
   const PackedInput& packed_input_;
-  const internal::StrassenInput& strassen_input_;
+  const internal::UniformRuns& uniform_runs_;
+  bool uses_uniform_runs_;
   internal::OverflowMultiplier overflow_multiplier_;
   std::span<Output* const> outputs_;
   bool adds_;
@@ -241,7 +232,7 @@ void MultiplyMatrixInto(const PackedMatrixView& matrix, RowRange rows,
 
 MatrixInput::MatrixInput()
     : packed_input_(std::make_unique<PackedInput>()),
-      strassen_input_(std::make_unique<internal::StrassenInput>()) {}
+      uniform_runs_(std::make_unique<internal::UniformRuns>()) {}
 MatrixInput::MatrixInput(MatrixInput&&) noexcept = default;
 MatrixInput& MatrixInput::operator=(MatrixInput&&) noexcept = default;
 MatrixInput::~MatrixInput() = default;
@@ -257,10 +248,7 @@ void MatrixInput::Assign(std::span<const int8_t> values, size_t column_count,
 
 void MatrixInput::AssignRows(std::span<const int8_t* const> rows, size_t column_count,
                              const PackedMatrixView* matrix, ThreadPool* pool) {
-  const bool uses_strassen = matrix != nullptr && matrix->GetValueBits() == 5 &&
-                             internal::StrassenInput::IsShapeSupported(rows.size(), column_count);
-  strassen_input_->Clear();
-  packed_input_->Reset(rows.size(), column_count, uses_strassen ? 2 : 1);
+  packed_input_->Reset(rows.size(), column_count);
   const auto for_each_group = [&](const auto& process_group) {
     constexpr size_t kMinTaskInputSize = size_t{1} << 17;
     SplitOverThreads(pool, packed_input_->GetGroupCount(),
@@ -269,9 +257,9 @@ void MatrixInput::AssignRows(std::span<const int8_t* const> rows, size_t column_
                      });
   };
   for_each_group([&](size_t group) { packed_input_->StoreGroup(group, rows); });
-  if (uses_strassen) strassen_input_->Assign(rows, *packed_input_);
-  // Otherwise the micro-kernels get only the last panel of a range with an odd count.
-  if (strassen_input_->IsEmpty())
+  uniform_runs_->Clear();
+  if (matrix != nullptr) uniform_runs_->Assign(*packed_input_, *matrix);
+  if (uniform_runs_->IsEmpty())
     for_each_group([&](size_t group) { packed_input_->ClassifySteps(group); });
 }
 

@@ -46,7 +46,7 @@ void MultiplyMatrixRows(const PackedMatrixView& matrix, RowRange rows,
 
 namespace internal {
 class PackedInput;
-class StrassenInput;
+class UniformRuns;
 }  // namespace internal
 
 // Input rows that are packed once, for any number of products. Keeps its memory from one Assign to
@@ -69,11 +69,11 @@ class MatrixInput {
   size_t GetRowCount() const;
   size_t GetColumnCount() const;
   const internal::PackedInput& GetPackedInput() const { return *packed_input_; }
-  const internal::StrassenInput& GetStrassenInput() const { return *strassen_input_; }
+  const internal::UniformRuns& GetUniformRuns() const { return *uniform_runs_; }
 
  private:
   std::unique_ptr<internal::PackedInput> packed_input_;
-  std::unique_ptr<internal::StrassenInput> strassen_input_;
+  std::unique_ptr<internal::UniformRuns> uniform_runs_;
 };
 
 // Multiplies the block of `matrix` in `rows` and `columns` by `input`, which has only `columns`, on

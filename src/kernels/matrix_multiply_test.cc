@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "kernels/instruction_set_fixture.h"
-#include "kernels/strassen_input.h"
 
 namespace codedlm::kernels {
 namespace {
@@ -184,23 +183,6 @@ TEST_P(MatrixMultiplyTest, IsExactWhereOneStepHasLargeInputs) {
       step[columns / 16] = step[columns % 16] = value;
       ExpectExactProduct(values, kColumnCount, 8, input);
     }
-  }
-}
-
-// With 2 pairs of panels, one more panel, and overflow entries. The column blocks are shorter than
-// the prefetch distance.
-TEST_P(MatrixMultiplyTest, IsExactForLargeBatchesOfFiveBitValues) {
-  constexpr size_t kColumnCount = 96;
-  auto values = DrawValues<int32_t>(69 * kColumnCount, -16, 15);
-  for (size_t i = 0; i < values.size(); i += 997) values[i] = 40;
-  const Bytes bytes = PackMatrix<int32_t>(69, kColumnCount, values, {.min_value_bits = 5});
-  const PackedMatrixView matrix = *PackedMatrixView::Parse(bytes);
-  for (const size_t input_count : {19, 25, 32, 37}) {
-    const auto input = DrawValues<int8_t>(input_count * kColumnCount, -55, 55);
-    MatrixInput packed;
-    packed.Assign(input, kColumnCount, &matrix);
-    EXPECT_EQ(packed.GetStrassenInput().IsEmpty(), GetInstructionSet() != InstructionSet::kAvx2);
-    ExpectExactProduct(values, kColumnCount, 5, input);
   }
 }
 

@@ -2,11 +2,9 @@
 
 #include <immintrin.h>
 
-#include <numeric>
-
 #include "kernels/instruction_set.h"
 #include "kernels/micro_kernel.h"
-#include "kernels/strassen_input.h"
+#include "kernels/uniform_runs.h"
 
 // VPMADDUBSW multiplies unsigned by signed bytes and saturates the sum of each pair at 16 bits, so
 // matrix values get a bias of 2^(kBits - 1). A 16-bit lane takes bytes 0 and 1, or 2 and 3, of each
@@ -16,7 +14,7 @@
 // saturate, each nibble of the values is multiplied separately.
 //
 // The values of a step stay in registers and the sums in the L1 cache, so that all input rows share
-// the cost of extracting the values.
+// the cost of extracting the values. UniformRunKernel keeps the sums in registers instead.
 
 namespace codedlm::kernels::internal {
 namespace {
@@ -30,7 +28,7 @@ using StepValues = std::array<Halves, kStepWords>;
 constexpr size_t kMaxInputCount = 18;
 
 struct Constants {
-  std::array<Vector, 32> bytes;          // Vector i repeats the byte i.
+  std::array<Vector, 256> bytes;         // Vector i repeats the byte i.
   std::array<Vector, 2> nibble_factors;  // 1 and 16, in 16-bit lanes.
 };
 
@@ -166,24 +164,27 @@ template <int kBits>
   return _mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(lines + line * kLineSize) + half);
 }
 
+// With kHasFreeRegisters, the most frequent mask stays in a register.
+template <bool kHasFreeRegisters = true>
 [[CODEDLM_TARGET_AVX2]] Vector ExtractBits(Vector bytes, int shift, uint8_t mask) {
   if (shift > 0) bytes = _mm256_srli_epi16(bytes, shift);
-  // The most frequent mask stays in a register.
-  return bytes & (mask == 0x1f ? _mm256_set1_epi8(0x1f) : GetConstants().bytes[mask]);
+  return bytes &
+         (kHasFreeRegisters && mask == 0x1f ? _mm256_set1_epi8(0x1f) : GetConstants().bytes[mask]);
 }
 
+template <bool kHasFreeRegisters = true>
 [[CODEDLM_TARGET_AVX2]] Vector LoadFiveBitValues(const int8_t* lines, size_t word, size_t half) {
   // An average both shifts and joins bits, which saves two instructions for this word's 3 fields.
   if (word == 7) {
-    const Vector bit = _mm256_set1_epi8(0x20);
-    const Vector low = _mm256_srli_epi16(LoadHalf(lines, 4, half) & _mm256_set1_epi8(-0x20), 3);
-    return _mm256_avg_epu8(_mm256_avg_epu8(low, LoadHalf(lines, 1, half) & bit),
-                           LoadHalf(lines, 3, half) & bit);
+    const Vector low = _mm256_srli_epi16(ExtractBits(LoadHalf(lines, 4, half), 0, 0xe0), 3);
+    return _mm256_avg_epu8(_mm256_avg_epu8(low, ExtractBits(LoadHalf(lines, 1, half), 0, 0x20)),
+                           ExtractBits(LoadHalf(lines, 3, half), 0, 0x20));
   }
   Vector values = {};
   CODEDLM_UNROLL for (const BitField& field : kFiveBitFields) {
     if (field.word != word) continue;
-    values |= ExtractBits(LoadHalf(lines, field.line, half), field.shift, field.mask);
+    values |=
+        ExtractBits<kHasFreeRegisters>(LoadHalf(lines, field.line, half), field.shift, field.mask);
   }
   return values;
 }
@@ -271,141 +272,137 @@ struct Avx2Kernel {
   }
 };
 
-// strassen_input.h has the formulas.
-template <size_t kPairCount>
-class StrassenKernel {
+// See uniform_runs.h. For each run, the first block of input rows extracts the values, and the
+// others read them back.
+template <int kBits>
+class UniformRunKernel {
  public:
-  [[CODEDLM_TARGET_AVX2, gnu::flatten]] static void Run(const StrassenGroup& group,
-                                                        const PanelPair& panels, int32_t* output,
+  [[CODEDLM_TARGET_AVX2, gnu::flatten]] static void Run(const UniformRuns::View& runs,
+                                                        const RunPanel& panel, int32_t* output,
                                                         size_t output_stride) {
-    const size_t stride = panels.panel_stride;
-    const int8_t* lines = panels.lines;
-    const int8_t* rows = group.rows.steps;
-    const int8_t* partners = group.partners.steps;
-    const size_t partner_step_size = group.partners.row_count * kStepColumns;
-    const Vector last_mask = MakeLastMask(group.partners.row_count);
-    const StrassenGroup::InitialLanes* initial_lanes = group.initial_lanes.data();
-    const size_t block_count = std::reduce(group.run_lengths.begin(), group.run_lengths.end());
-    const size_t distance = std::min(kPrefetchBlocks, block_count) * kBlockSize;
-    const auto end_address = reinterpret_cast<uintptr_t>(lines) + block_count * kBlockSize;
-    uintptr_t prefetch_address = reinterpret_cast<uintptr_t>(lines) + distance;
-    Lanes lanes;
-    Sums sums = {};
-    for (const uint32_t run_length : group.run_lengths) {
-      StartRun(std::exchange(initial_lanes, initial_lanes + kPairCount), lanes);
-      for (uint32_t block = 0; block < run_length; ++block, lines += kBlockSize) {
-        if (prefetch_address == end_address) prefetch_address = panels.next_address;
-        CODEDLM_UNROLL for (size_t offset = 0; offset < kBlockSize; offset += kLineSize) {
-          PrefetchLine(reinterpret_cast<const void*>(prefetch_address + offset));
-          PrefetchLine(reinterpret_cast<const void*>(prefetch_address + offset + stride));
-        }
-        prefetch_address += kBlockSize;
-        Operands operands;
-        CombineInputs(rows, partners, partner_step_size, last_mask, operands);
-        rows += 2 * kPairCount * kStepColumns;
-        partners += 2 * partner_step_size;
-        std::array<StepValues, kStrassenProductCount> values;
-        CombineValues(lines, lines + stride, values);
-        _Pragma("GCC unroll 1") for (size_t product = 0; product < values.size(); ++product) {
-          AddProducts<false, false>(values[product],
-                                    reinterpret_cast<const int8_t*>(&operands[product]), last_mask,
-                                    lanes[product]);
-        }
-      }
-      EndRun(lanes, sums);
+    for (size_t row = 0; row < runs.row_count; ++row) {
+      std::memset(output + row * output_stride, 0, sizeof(Halves));
     }
-    for (size_t row = 0; row < group.GetRowCount(); ++row) {
-      std::memcpy(output + row * output_stride, &sums[row], sizeof(sums[row]));
+    const size_t block_count = runs.unit_count * kUnitBlocks;
+    const size_t run_blocks = runs.run_units * kUnitBlocks;
+    const size_t run_count = DivideRoundingUp(block_count, run_blocks);
+    size_t prefetch_run = std::min(DivideRoundingUp(kPrefetchBlocks, run_blocks), run_count);
+    auto prefetch_base = reinterpret_cast<uintptr_t>(panel.lines);
+    std::array<BlockValues, kMaxRunUnits * kUnitBlocks> values;
+    Position position = {.values = values.data(),
+                         .prefetch_increment = DivideRoundingUp(kBlockSize, runs.row_blocks.size()),
+                         .initial_lanes = runs.initial_lanes,
+                         .output_stride = output_stride};
+    for (size_t block = 0; block < block_count; block += run_blocks, ++prefetch_run) {
+      if (prefetch_run == run_count) {
+        prefetch_run = 0;
+        prefetch_base = panel.next_address;
+      }
+      position.first_step = 2 * block;
+      position.block_count = std::min(run_blocks, block_count - block);
+      position.lines = panel.lines + block * kBlockSize;
+      position.prefetch_address = prefetch_base + prefetch_run * run_blocks * kBlockSize;
+      position.output = output;
+      AddRun<true>(runs.row_blocks.front(), position);
+      for (const RowBlock& rows : runs.row_blocks.subspan(1)) AddRun<false>(rows, position);
     }
   }
 
  private:
-  static constexpr size_t kBlockSize = GetPanelSize(GetBlockColumns(5), 5);
-  // The inputs of more blocks would evict the prefetched lines from the L1 cache.
-  static constexpr size_t kPrefetchBlocks = 8;
-  static constexpr size_t kStepVectors = DivideRoundingUp(kPairCount, 2);
+  using RowBlock = UniformRuns::RowBlock;
+  static constexpr size_t kBlockWords = kMaxBlockColumns / kWordSize;
+  static constexpr size_t kBlockSize = GetPanelSize(kMaxBlockColumns, kBits);
+  static constexpr size_t kUnitBlocks = kUnitColumns / kMaxBlockColumns;
+  static constexpr size_t kPrefetchBlocks = 24;
+  using BlockValues = std::array<Halves, kBlockWords>;
 
-  using Operands = std::array<std::array<Vector, kStepVectors>, kStrassenProductCount>;
-  using Lanes = std::array<Accumulators<kPairCount>, kStrassenProductCount>;
-  using Sums = std::array<std::array<Halves, 2>, 2 * kPairCount>;  // [input row][panel]
+  struct Position {
+    size_t first_step;
+    size_t block_count;
+    const int8_t* lines;
+    BlockValues* values;
+    // The blocks of rows prefetch consecutive parts of a later run, each at most half of it.
+    uintptr_t prefetch_address;
+    size_t prefetch_increment;
+    // Of the next block of rows.
+    const int16_t* initial_lanes;
+    int32_t* output;
+    size_t output_stride;
+  };
 
-  [[CODEDLM_TARGET_AVX2]] static void StartRun(const StrassenGroup::InitialLanes* initial_lanes,
-                                               Lanes& lanes) {
-    _Pragma("GCC unroll 1") for (size_t pair = 0; pair < kPairCount; ++pair) {
-      CODEDLM_UNROLL for (size_t product = 0; product < kStrassenProductCount; ++product) {
-        const Vector initial = _mm256_set1_epi32(static_cast<int>(initial_lanes[pair][product]));
-        lanes[product].lanes[pair] = {initial, initial};
-      }
+  template <bool kExtracts>
+  [[CODEDLM_TARGET_AVX2]] static Vector LoadValues(const int8_t* lines, size_t word, size_t half,
+                                                   BlockValues& values) {
+    asm volatile("" ::: "memory");  // Stops g++ from sharing loads between words, which spills.
+    if (!kExtracts) return values[word][half];
+    const Vector extracted = kBits == 5
+                                 ? LoadFiveBitValues</*kHasFreeRegisters=*/false>(lines, word, half)
+                                 : LoadHalf(lines, word, half) ^ GetConstants().bytes[0x80];
+    values[word][half] = extracted;
+    return extracted;
+  }
+
+  // Adds the products of one word of one input row, with only two further registers.
+  [[CODEDLM_TARGET_AVX2]] static Halves AddWord(Vector first, Vector second, const int8_t* input,
+                                                Vector lanes0, Vector lanes1) {
+    using Word = std::array<int8_t, kWordSize>;
+    Vector products0;
+    Vector products1;
+    asm volatile(
+        R"(
+        vbroadcastss %[input], %[products1]
+        vpmaddubsw %[products1], %[first], %[products0]
+        vpmaddubsw %[products1], %[second], %[products1]
+        vpaddw %[products0], %[lanes0], %[lanes0]
+        vpaddw %[products1], %[lanes1], %[lanes1])"
+        : [lanes0] "+x"(lanes0), [lanes1] "+x"(lanes1), [products0] "=&x"(products0),
+          [products1] "=&x"(products1)
+        : [first] "x"(first), [second] "x"(second),
+          [input] "m"(*reinterpret_cast<const Word*>(input)));
+    return {lanes0, lanes1};
+  }
+
+  template <bool kExtracts, size_t kRowCount = RowBlock::kMaxRowCount>
+  [[CODEDLM_TARGET_AVX2]] static void AddRun(const RowBlock& rows, Position& position) {
+    if constexpr (kRowCount > RowBlock::kMinRowCount) {
+      if (rows.row_count < kRowCount) return AddRun<kExtracts, kRowCount - 1>(rows, position);
     }
-  }
-
-  // Selects the rows that exist in the last vector of a step.
-  [[CODEDLM_TARGET_AVX2]] static Vector MakeLastMask(size_t row_count) {
-    constexpr long long kFirst = 2 * (kStepVectors - 1);
-    return Vector{kFirst, kFirst, kFirst + 1, kFirst + 1} < static_cast<long long>(row_count);
-  }
-
-  [[CODEDLM_TARGET_AVX2]] static void CombineInputs(const int8_t* rows, const int8_t* partners,
-                                                    size_t partner_step_size, Vector last_mask,
-                                                    Operands& operands) {
-    CODEDLM_UNROLL for (size_t i = 0; i < kStepVectors; ++i) {
-      const Vector mask = i + 1 == kStepVectors ? last_mask : ~Vector{};
-      const Vector b11 = LoadHalf(rows, 0, i);
-      const Vector b21 = LoadHalf(rows + kPairCount * kStepColumns, 0, i);
-      const Vector b12 = LoadHalf(partners, 0, i) & mask;
-      const Vector b22 = LoadHalf(partners + partner_step_size, 0, i) & mask;
-      operands[0][i] = _mm256_add_epi8(b11, b22);
-      operands[1][i] = b11;
-      operands[2][i] = _mm256_sub_epi8(b12, b22);
-      operands[3][i] = _mm256_sub_epi8(b21, b11);
-      operands[4][i] = b22;
-      operands[5][i] = _mm256_add_epi8(b11, b12);
-      operands[6][i] = _mm256_add_epi8(b21, b22);
+    std::array<Halves, kRowCount> lanes;
+    CODEDLM_UNROLL for (size_t row = 0; row < kRowCount; ++row) {
+      lanes[row][0] = lanes[row][1] =
+          _mm256_broadcastd_epi32(_mm_loadu_si32(position.initial_lanes + 2 * row));
     }
-  }
-
-  [[CODEDLM_TARGET_AVX2]] static void CombineValues(
-      const int8_t* top, const int8_t* bottom,
-      std::array<StepValues, kStrassenProductCount>& values) {
-    // For a 5-bit value, an exclusive or with this is a subtraction from it.
-    const Vector bias = _mm256_set1_epi8(kStrassenDifferenceBias);
-    CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
-      CODEDLM_UNROLL for (size_t word = 0; word < kStepWords; ++word) {
-        const Vector a11 = LoadFiveBitValues(top, word, half);
-        const Vector a12 = LoadFiveBitValues(top, word + kStepWords, half);
-        const Vector a21 = LoadFiveBitValues(bottom, word, half);
-        const Vector a22 = LoadFiveBitValues(bottom, word + kStepWords, half);
-        values[0][word][half] = _mm256_add_epi8(a11, a22);
-        values[1][word][half] = _mm256_add_epi8(a21, a22);
-        values[2][word][half] = a11;
-        values[3][word][half] = a22;
-        values[4][word][half] = _mm256_add_epi8(a11, a12);
-        values[5][word][half] = _mm256_add_epi8(a21, a11 ^ bias);
-        values[6][word][half] = _mm256_add_epi8(a12, a22 ^ bias);
-        asm volatile("" ::: "memory");  // Stops g++ from hoisting loads, which spills.
-      }
-    }
-  }
-
-  [[CODEDLM_TARGET_AVX2]] static void AddWidenedLanes(Vector lanes, Vector& sums) {
-    sums = _mm256_add_epi32(sums, _mm256_madd_epi16(lanes, _mm256_set1_epi16(1)));
-  }
-
-  [[CODEDLM_TARGET_AVX2]] static void EndRun(const Lanes& lanes, Sums& sums) {
-    using WrappingLanes [[gnu::vector_size(32)]] = uint16_t;
-    _Pragma("GCC unroll 1") for (size_t pair = 0; pair < kPairCount; ++pair) {
-      CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
-        WrappingLanes m[1 + kStrassenProductCount];
-        CODEDLM_UNROLL for (size_t product = 0; product < kStrassenProductCount; ++product) {
-          m[1 + product] = reinterpret_cast<WrappingLanes>(lanes[product].lanes[pair][half]);
+    position.initial_lanes += 2 * kRowCount;
+    const size_t step_size = rows.step_size;
+    const int8_t* input = rows.steps + position.first_step * step_size;
+    const int8_t* lines = position.lines;
+    BlockValues* values = position.values;
+    BlockValues* const values_end = values + position.block_count;
+    do {
+      CODEDLM_UNROLL for (size_t word = 0; word < kBlockWords; ++word) {
+        if (word % 2 == 0 && word * kLineSize < kBlockSize) {
+          __builtin_prefetch(
+              reinterpret_cast<const void*>(position.prefetch_address + word / 2 * kLineSize));
         }
-        auto& row = sums[pair];
-        auto& partner = sums[kPairCount + pair];
-        AddWidenedLanes(reinterpret_cast<Vector>(m[1] + m[4] - m[5] + m[7]), row[0][half]);
-        AddWidenedLanes(reinterpret_cast<Vector>(m[3] + m[5]), partner[0][half]);
-        AddWidenedLanes(reinterpret_cast<Vector>(m[2] + m[4]), row[1][half]);
-        AddWidenedLanes(reinterpret_cast<Vector>(m[1] - m[2] + m[3] + m[6]), partner[1][half]);
+        const Vector first = LoadValues<kExtracts>(lines, word, 0, *values);
+        const Vector second = LoadValues<kExtracts>(lines, word, 1, *values);
+        CODEDLM_UNROLL for (size_t row = 0; row < kRowCount; ++row) {
+          lanes[row] =
+              AddWord(first, second, input + row * kStepColumns + word % kStepWords * kWordSize,
+                      lanes[row][0], lanes[row][1]);
+        }
+        if (word % kStepWords == kStepWords - 1) input += step_size;
       }
+      lines += kBlockSize;
+      position.prefetch_address += position.prefetch_increment;
+    } while (++values != values_end);
+    const Vector one = GetConstants().nibble_factors[0];
+    CODEDLM_UNROLL for (size_t row = 0; row < kRowCount; ++row) {
+      auto* const sums = reinterpret_cast<__m256i_u*>(position.output);
+      CODEDLM_UNROLL for (size_t half = 0; half < 2; ++half) {
+        sums[half] = _mm256_add_epi32(sums[half], _mm256_madd_epi16(lanes[row][half], one));
+      }
+      position.output += position.output_stride;
     }
   }
 };
@@ -513,14 +510,10 @@ const MicroKernelSet& GetAvx2MicroKernels() {
   return kKernels;
 }
 
-void MultiplyStrassenGroup(const StrassenGroup& group, const PanelPair& panels, int32_t* output,
-                           size_t output_stride) {
-  constexpr size_t kMinCount = StrassenGroup::kMinPairCount;
-  static constexpr auto kKernels = []<size_t... kIndex>(std::index_sequence<kIndex...>) {
-    return std::array{&StrassenKernel<kMinCount + kIndex>::Run...};
-  }
-  (std::make_index_sequence<StrassenGroup::kMaxPairCount - kMinCount + 1>());
-  kKernels.at(group.rows.row_count - kMinCount)(group, panels, output, output_stride);
+void MultiplyUniformRuns(int value_bits, const UniformRuns::View& runs, const RunPanel& panel,
+                         int32_t* output, size_t output_stride) {
+  (value_bits == 5 ? UniformRunKernel<5>::Run : UniformRunKernel<8>::Run)(runs, panel, output,
+                                                                          output_stride);
 }
 
 }  // namespace codedlm::kernels::internal

@@ -42,19 +42,18 @@ StepVector LoadPaddedStep(const int8_t* values, size_t column, size_t column_cou
 
 }  // namespace
 
-void PackedInput::Reset(size_t row_count, size_t column_count, size_t group_count_multiple) {
+void PackedInput::Reset(size_t row_count, size_t column_count) {
   kernels_ = &GetMicroKernels();
   column_count_ = column_count;
   padded_column_count_ = RoundUp(column_count, kMaxBlockColumns);
-  // A StepClassifier or a Strassen kernel may read one more line.
+  // A StepClassifier or UniformRuns may read one more line.
   values_.resize(row_count * padded_column_count_ + kLineSize);
   std::fill_n(values_.end() - kLineSize, kLineSize, 0);
   sums_.resize(row_count);
   group_indices_.resize(row_count);
 
   // Groups of nearly equal size avoid a small last group, which would be bound by loads.
-  groups_.resize(
-      RoundUp(DivideRoundingUp(row_count, kernels_->max_input_count), group_count_multiple));
+  groups_.resize(DivideRoundingUp(row_count, kernels_->max_input_count));
   size_t first_row = 0;
   for (size_t index = 0; index < groups_.size(); ++index) {
     const size_t group_row_count = DivideRoundingUp(row_count - first_row, groups_.size() - index);

@@ -48,8 +48,8 @@ class StepSum {
 // Internal to this module. Keeps its memory from one use to the next.
 class PackedInput {
  public:
-  // Sets the shape. Every row must then be stored. Earlier groups have up to one more row.
-  void Reset(size_t row_count, size_t column_count, size_t group_count_multiple = 1);
+  // Sets the shape. Every row must then be stored.
+  void Reset(size_t row_count, size_t column_count);
   // Thread-safe for distinct rows.
   void StoreRow(size_t row, const int8_t* values);
   // As StoreRow, from make_step(first column), which returns a StepVector padded with zeros.

@@ -11,6 +11,7 @@
 #include "kernels/matrix_header.h"
 #include "kernels/overflow_index.h"
 #include "kernels/panel_layout.h"
+#include "kernels/uniform_runs.h"
 
 namespace codedlm::kernels {
 namespace {
@@ -209,6 +210,12 @@ void PackedMatrixView::UnpackRows(size_t first_row, size_t row_count, std::span<
     T& value = values[(entry.row - first_row) * column_count_ + entry.column];
     value = static_cast<T>(value + entry.excess);
   }
+}
+
+void PackedMatrixView::MeasureValues() {
+  if (value_bits_ != 8) return;
+  const MatrixLayout layout(row_count_, column_count_, value_bits_);
+  lane_square_sum_ = internal::MeasureLaneSquareSum(layout.low, bytes_, layout.panel_count);
 }
 
 ByteView PackedMatrixView::GetBytesFromRow(size_t first_row) const {

@@ -61,6 +61,13 @@ class PackedMatrixView {
   int64_t GetResultBound() const { return result_bound_; }
   bool DoResultsFitInt32() const { return result_bound_ <= INT32_MAX; }
 
+  // Reads all values, so that later products with this view and its copies can be faster. The
+  // values must not change afterwards. Not thread-safe.
+  void MeasureValues();
+  // Returns an upper bound on a sum of squared values that uniform_runs.h describes.
+  uint32_t GetLaneSquareSum() const { return lane_square_sum_; }
+  static constexpr uint32_t kUnknownLaneSquareSum = UINT32_MAX;
+
   // Writes rows [first_row, first_row + row_count) to `values`, shaped [row_count][column count].
   // The rows must exist. Values that do not fit T are truncated to it.
   template <MatrixValue T>
@@ -75,6 +82,7 @@ class PackedMatrixView {
   int value_bits_ = 0;
   std::shared_ptr<const internal::OverflowIndex> overflow_index_;
   int64_t result_bound_ = 0;
+  uint32_t lane_square_sum_ = kUnknownLaneSquareSum;
 };
 
 // Fills `values`, shaped [row_count][column count], with the rows from `first_row`. It receives one
