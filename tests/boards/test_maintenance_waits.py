@@ -89,6 +89,9 @@ def test_former_reencoding_does_not_override_a_later_change_of_k(network):
 
 def test_answer_that_outlasts_the_timeout_causes_no_rollback(network):
     network.set_up_minimal_station(1)
+    # The device's link limits the token rate, so the answer outlasts the test on any machine.
+    rate_limit = ("root", "tbf", "rate", "4mbit", "burst", "72k", "latency", "1s")
+    run_command("tc", "qdisc", "add", "dev", network.boards[-1].port, *rate_limit)
     body = {"prompt": "Maize", "max_tokens": 8000, "ignore_eos": True, "stream": True}
     network.add_option("coordinator", "notice = 'Frost'")
     timeout_s = 5
