@@ -19,6 +19,7 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 - [kernels](kernels.md): one packed layout, and one micro-kernel for each instruction set
 - [five-bit-kernels](five-bit-kernels.md): 5-bit matrices and narrow inputs
 - [device-products](device-products.md): the AVX2 and NEON kernels for 8 to 18 input rows, and blocks of columns
+- [register-lanes](register-lanes.md): the kernels' rate in a real station, lanes in registers, and why Strassen's algorithm was removed
 - [owner-arithmetic](owner-arithmetic.md): tile decoding, the Rice code and the row operations, for each value
 - [owner-kernels](owner-kernels.md): attention, the per-row steps and the Rice decoder against their rooflines
 - [step-ranges](step-ranges.md): 16-bit lanes chosen from the actual inputs, and prefetching shards

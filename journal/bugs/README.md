@@ -125,6 +125,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [undelivered-answers-refuse-everyone](undelivered-answers-refuse-everyone.md): Abandoned streams of six users got every user, and the administrator, refused for a day.
 - [half-close-counts-as-delivery](half-close-counts-as-delivery.md): A client that closed its sending side before the response counted as having read it
 - [proxy-exit-loses-delivery](proxy-exit-loses-delivery.md): An answer stayed unread if the proxy was stopped just after its client had read it
+- [batch-leaves-unread-requests](batch-leaves-unread-requests.md): Batches left unread requests, which counted against their user for a day
 
 ## Administrative writes were unconditional
 
@@ -453,6 +454,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [one-coordinator-down-sends-prompt-to-peer](one-coordinator-down-sends-prompt-to-peer.md): With one `--url` whose coordinator was down, a client sent its prompt to a peer station
 - [peer-without-library-drops-passages](peer-without-library-drops-passages.md): `ask` took a peer without a library for a search without results
 - [proxy-cancels-former-copy](proxy-cancels-former-copy.md): The proxy cancelled a peer's copy of a request whose stream had returned home
+- [deleted-file-breaks-paging](deleted-file-breaks-paging.md): A deleted file broke the paging of its list, and a repeated deletion
 
 ## Memory damage and evidence
 
@@ -545,6 +547,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [tampered-device-rolls-back-updates](tampered-device-rolls-back-updates.md): One tampered device could roll back every update
 - [unwritten-key-stays-valid](unwritten-key-stays-valid.md): `key create` onto a full disk left a valid key that nobody had
 - [replaced-key-commits-submission](replaced-key-commits-submission.md): A write of the replaced administrator's key was stored after the key change
+- [revoked-name-spares-idle-batch](revoked-name-spares-idle-batch.md): A revocation by name did not cancel an idle batch
 
 ## Members of requests and checkpoints were ignored
 
