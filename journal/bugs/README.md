@@ -735,3 +735,4 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [interrupted-update-test-misses-key-change](interrupted-update-test-misses-key-change.md): A test of an interrupted `station update` waited for a file that exists for 40 ms, and so sometimes never interrupted the command
 - [progress-test-misses-prompt](progress-test-misses-prompt.md): A test waited for the progress of a prompt that had already ended
 - [tests-tolerate-demotions](tests-tolerate-demotions.md): Cluster tests tolerated false demotions
+- [adoption-test-assumed-placement](adoption-test-assumed-placement.md): The test of an adopted job assumed its placement

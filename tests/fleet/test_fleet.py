@@ -78,26 +78,47 @@ def test_new_owner_adopts_the_job_and_its_cache_at_the_peer(tiny_model, tmp_path
     with start_fleet(tiny_model, tmp_path, [layout] * 2) as (home, peer), ExitStack() as stack:
         for station in (home, peer):
             station.set_device_fault(station.devices[0], "throttle", stall)
-        follower = next(node for node in home.coordinators if node is not home.find_leader())
-        replica = home.replicas[(follower.id + 1) % 3]
-        submissions = [
-            replica.send_request("POST", "/v1/completions", body | {"stream": True})
-            for _ in range(6)
-        ]
-        ids = [stack.enter_context(each).headers["X-Request-Id"] for each in submissions]
+        leader_id = home.find_leader().id
+        replica = home.replicas[leader_id]
+        ids = []
+
+        def submit_requests(count):
+            submissions = [
+                replica.send_request("POST", "/v1/completions", body | {"stream": True})
+                for _ in range(count)
+            ]
+            ids.extend(stack.enter_context(each).headers["X-Request-Id"] for each in submissions)
 
         def fetch_requests(is_expected):
             requests = [replica.fetch_json(f"/v1/requests/{each}") for each in ids]
             return all(map(is_expected, requests)) and requests
 
-        started = wait_until(lambda: fetch_requests(lambda r: r["token_ids"]), "all have a token")
-        assert (follower.id, ["station-1"]) in [(r["owner"], r["computed_at"]) for r in started]
+        # The measured speeds of the stations decide which jobs go to the peer.
+        delegating_ids = []
+        while not delegating_ids:
+            assert len(ids) < 24, "no follower has delegated a job"
+            submit_requests(6)
+            started = wait_until(
+                lambda: fetch_requests(lambda r: r["token_ids"]), "all have a token"
+            )
+            delegating_ids = [
+                request["owner"]
+                for request in started
+                if request["computed_at"] == ["station-1"]
+                and request["owner"] != leader_id
+                and not request["finish_reason"]
+            ]
+        follower = home.coordinators[delegating_ids[0]]
         home.kill_nodes([follower])
-        wait_until(lambda: fetch_requests(lambda r: r["owner"] != follower.id), "they have moved")
+        wait_until(
+            lambda: fetch_requests(lambda r: r["finish_reason"] or r["owner"] != follower.id),
+            "they have moved",
+        )
         for station in (home, peer):
             station.set_device_fault(station.devices[0], "throttle", {})
         finished = wait_until(lambda: fetch_requests(lambda r: r["finish_reason"]), "all finish")
         metrics = [each.fetch_metrics() for each in peer.replicas]
-    assert [r["token_ids"] for r in finished] == [compute_reference_tokens(tiny_model, body)] * 6
+    expected_tokens = compute_reference_tokens(tiny_model, body)
+    assert [r["token_ids"] for r in finished] == [expected_tokens] * len(ids)
     assert [r["computed_at"] for r in finished] == [r["computed_at"] for r in started]
     assert sum(each["codedlm_recomputed_tokens_total"] for each in metrics) < len(body["prompt"])
