@@ -267,7 +267,9 @@ Mutation MakeResultCommit(const BatchValue& batch,
     const ValueTree& values = state.GetBatchValues();
     CODEDLM_ASSIGN_OR_RETURN(BatchValue current, ReadRecord<BatchValue>(values, key));
     if (current.state() != BatchValue::ACTIVE) return {};
-    if (current.model_digest().empty()) current.set_model_digest(model_digest);
+    // Answers that version 0.5.0 has stored have no model_digest, so they count as another model's.
+    if (current.model_digest().empty() && current.outputs().line_count() == 0)
+      current.set_model_digest(model_digest);
     if (!model_digest.empty() && model_digest != current.model_digest()) {
       PlanRestart(std::move(current), model_digest, step);
       return {};

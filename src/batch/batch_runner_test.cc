@@ -305,6 +305,19 @@ TEST_F(BatchRunnerTest, ResultOfAnotherModelReplacesAllEarlierOnes) {
   ExpectAllResults(batch, 3);
 }
 
+// Version 0.5.0 stores results without a model_digest.
+TEST_F(BatchRunnerTest, AnswersWithoutAModelDigestAreComputedAgain) {
+  SetPauseReason("no devices");
+  const BatchValue batch = CreateBatch(3);
+  EXPECT_TRUE(CommitResults(batch, {{.line_number = 1, .text = "old"}}).IsOk());
+  EXPECT_TRUE(
+      CommitResults(batch, {{.line_number = 2, .text = "new", .model_digest = "new"}}).IsOk());
+  EXPECT_FALSE(HasResult(GetValues(), batch, 1));
+  EXPECT_TRUE(HasResult(GetValues(), batch, 2));
+  SetPauseReason("");
+  ExpectAllResults(batch, 3);
+}
+
 TEST_F(BatchRunnerTest, DeletedFilesCountUntilTheStoreHasCompactedThem) {
   const auto check_history = [&](const std::string& user) {
     return CheckHistoryBytes(GetValues(), user, loops_[2].GetTime()).GetCode();
