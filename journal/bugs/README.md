@@ -615,6 +615,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 ## Changes were confirmed before they were durable
 
 - [batch-mixes-models](batch-mixes-models.md): One batch's output mixed two models
+- [upgraded-batch-mixes-models](upgraded-batch-mixes-models.md): A batch that 0.5.0 had started mixed two models
 - [blocked-tab-overwrites-turns](blocked-tab-overwrites-turns.md): A blocked window deleted the turns that another had saved
 - [board-boot-erases-disk-cache](board-boot-erases-disk-cache.md): Every boot of a board deleted its own disk cache
 - [full-disk-blocks-library-changes](full-disk-blocks-library-changes.md): One coordinator's full disk kept a corrected document from its station
@@ -718,6 +719,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [former-reencoding-overrides-update](former-reencoding-overrides-update.md): An old re-encoding overrode a later change of k
 - [lagging-clock-blocks-recovery](lagging-clock-blocks-recovery.md): A lagging clock made a second recovery from two broken coordinators fail
 - [long-answer-rolls-back-update](long-answer-rolls-back-update.md): An answer that outlasts the timeout rolls back a valid update
+- [drain-ignores-audit-progress](drain-ignores-audit-progress.md): A drain failed without progress while a required audit advanced
 - [model-undo-hangs-in-drained-station](model-undo-hangs-in-drained-station.md): In a drained station, a model change cannot be undone while a request waits
 - [old-card-keeps-former-address](old-card-keeps-former-address.md): A voter's card from before its address change was never repaired
 - [resume-leaves-coordinator-drained](resume-leaves-coordinator-drained.md): `resume` was silent about a coordinator that stayed drained

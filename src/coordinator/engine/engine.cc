@@ -426,6 +426,7 @@ GeneratorStatus Engine::MakeStatus() const {
       .session_limit = sessions_.GetSessionLimit(),
       .is_background_paused = sessions_.IsBackgroundPaused(),
       .prefilling_jobs = sessions_.ListPrefillingJobs(),
+      .replayed_token_count = replays_.CountComputedTokens(),
       .stale_standby_request_ids = sessions_.ListStaleStandbyRequests(),
       .decode_pass_time = duration_cast<std::chrono::microseconds>(decode_pass_time_),
       .ping_delay = devices_.GetPingDelay(),

@@ -98,6 +98,15 @@ TEST_F(EngineReplayTest, RequiredReplayFollowsAnAnswerBesideOtherSessions) {
   ExpectReferenceAnswers();
 }
 
+TEST_F(EngineReplayTest, StatusCountsTheTokensOfOpenReplays) {
+  ComputeAnswer();
+  StartReplay(0, /*is_required=*/true);
+  const GeneratorStatus& status = engines_[1]->status;
+  WaitUntil([&] { return status.replayed_token_count == jobs_["answer"].tokens.size(); });
+  GetAuditor().UpdateReplays({.stopped_ids = {"answer"}});
+  WaitUntil([&] { return status.replayed_token_count == 0; });
+}
+
 TEST_F(EngineReplayTest, StopsAtATokenOutsideTheVocabulary) {
   ComputeAnswer();
   answers_["answer"][10] = UINT32_MAX;

@@ -93,6 +93,14 @@ uint32_t ReplayRunner::CountMemoryUnits() const {
   return bytes == 0 ? 0 : DivideRoundingUp(bytes, std::max<uint64_t>(plan_.session_bytes, 1));
 }
 
+uint32_t ReplayRunner::CountComputedTokens() const {
+  uint32_t count = 0;
+  for (const Replay& replay : replays_) {
+    if (replay.session) count += replay.session->sequence->GetComputedCount();
+  }
+  return count;
+}
+
 void ReplayRunner::HandleTick() {
   // The configured limit on resident blocks is no shortage of memory.
   const uint64_t margin_bytes = kMinFreeBlockCount * plan_.block.value_bytes;

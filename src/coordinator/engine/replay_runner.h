@@ -31,6 +31,7 @@ class ReplayRunner {
   void HandleTick();
   // Returns the memory of the private blocks, in units of MemoryPlan::session_bytes.
   uint32_t CountMemoryUnits() const;
+  uint32_t CountComputedTokens() const;
 
  private:
   struct Replay {

@@ -145,6 +145,7 @@ struct GeneratorStatus {
   uint32_t session_limit = UINT32_MAX;
   bool is_background_paused = false;  // See InferenceJob::is_background. Not sent in heartbeats.
   std::vector<JobProgress> prefilling_jobs;
+  uint32_t replayed_token_count = 0;  // That the open replays of audits have computed.
   // The running jobs that a takeover by their standby would have to recompute in part.
   std::set<std::string> stale_standby_request_ids;
   // A moving average of the time that a pass with decoding rows takes, which is the token gap of

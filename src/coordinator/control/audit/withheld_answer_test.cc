@@ -52,6 +52,22 @@ TEST_F(WithheldAnswerTest, IsListedAsActiveAndRetainedFromItsRelease) {
   EXPECT_GE(GetLog(2).GetState().FindRequest(id_)->finish_time, release_time);
 }
 
+TEST_F(WithheldAnswerTest, DrainsCountTheReplayedTokensAsProgress) {
+  const Stream& stream = WithholdAnswer(MakeSpec(5));
+  UpdateMaintenance([](MaintenanceRecord& record) { record.is_drained = true; });
+  for (const uint32_t token_count : {64, 128}) {
+    GetGenerator(1).status.replayed_token_count = token_count;
+    RunFor(1);
+    const StationStatus status = GetLog(0).GetStationStatus();
+    EXPECT_EQ(status.running_token_count, token_count);
+    EXPECT_EQ(status.coordinators[2].awaited_token_count, token_count);
+    EXPECT_EQ(status.coordinators[1].awaited_token_count, 0);
+  }
+  SetEnginesStuck(false);
+  ASSERT_TRUE(RunUntil([&] { return stream.outcome.has_value(); }));
+  EXPECT_EQ(GetLog(2).GetStationStatus().running_token_count, 0) << "no request awaits an audit";
+}
+
 TEST_F(WithheldAnswerTest, RevocationCancelsItBeforeTheCommandSucceeds) {
   ASSERT_TRUE(AwaitResult<Status>([&](auto on_done) {
                 GetLog(0).CommitCommand({"key"}, MakeKeyAddition(1), on_done);

@@ -75,6 +75,7 @@ proto::HeartbeatGenerator EncodeGeneratorStatus(const GeneratorStatus& status) {
   }
   for (const std::string& id : status.delegated_request_ids) message.add_delegated_request_ids(id);
   message.set_impairment_reason(status.impairment_reason);
+  message.set_replayed_token_count(status.replayed_token_count);
   for (const JobProgress& progress : status.prefilling_jobs) {
     proto::HeartbeatJobProgress& job = *message.add_prefilling_jobs();
     job.set_request_id(progress.request_id);
@@ -116,6 +117,7 @@ GeneratorStatus DecodeGeneratorStatus(const proto::HeartbeatGenerator& message) 
   status.delegated_request_ids.insert(message.delegated_request_ids().begin(),
                                       message.delegated_request_ids().end());
   status.impairment_reason = message.impairment_reason();
+  status.replayed_token_count = message.replayed_token_count();
   for (const proto::HeartbeatJobProgress& job : message.prefilling_jobs()) {
     status.prefilling_jobs.push_back({job.request_id(), job.computed_token_count(),
                                       job.total_token_count(), job.pass_row_count(),

@@ -104,6 +104,28 @@ void CountTokens(const StationState& state, std::span<const CoordinatorView> vie
   }
 }
 
+// The audit of a withheld answer can wait behind any other replay, so all replays count.
+void CountReplayedTokens(const StationState& state, std::span<const CoordinatorView> views,
+                         StationStatus& status) {
+  std::vector<uint32_t> hashes;
+  for (const auto& [order, entry] : state.GetActiveRequests()) {
+    const RequestRecord& request = *entry->record;
+    if (request.IsFinished() &&
+        FindMaintenanceReason(request, state.GetMaintenance(), views).empty()) {
+      hashes.push_back(HashRequestId(request.id));
+    }
+  }
+  if (hashes.empty()) return;
+  uint64_t token_count = 0;
+  for (const CoordinatorView& view : views)
+    token_count += view.report.generator.replayed_token_count;
+  status.running_token_count += token_count;
+  for (uint32_t id = 0; id < views.size(); ++id) {
+    if (std::ranges::any_of(hashes, [&](uint32_t hash) { return views[id].HasReader(hash); }))
+      status.coordinators[id].awaited_token_count += token_count;
+  }
+}
+
 void CountActiveRequest(const RequestRecord& request, const MaintenanceRecord& maintenance,
                         std::span<const CoordinatorView> views, StationStatus& status) {
   const bool is_held = !FindMaintenanceReason(request, maintenance, views).empty();
@@ -140,6 +162,7 @@ StationStatus BuildStationStatus(const RequestLogOptions& options, const Station
   for (const auto& [order, entry] : state.GetActiveRequests())
     CountActiveRequest(*entry->record, state.GetMaintenance(), views, status);
   CountTokens(state, views, status);
+  CountReplayedTokens(state, views, status);
   for (const AdmissionRecord& admission : state.GetAdmissions()) {
     if (!admission.is_coordinator || admission.node_id >= views.size()) continue;
     uint32_t& generation = status.coordinators[admission.node_id].generation;
