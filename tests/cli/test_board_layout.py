@@ -143,7 +143,7 @@ def test_station_admits_only_what_its_devices_really_hold(launch_station):
     assert [client.outcome for client in history.clients] == ["completed"] * 9
     workload = parse_workload({"requests": make_requests(1, prompt_tokens=2000)})
     [client] = run_workload(workload, station).clients
-    assert client.outcome == "invalid"
+    assert (client.outcome, client.request_id) == ("invalid", None)
     assert "the station's memory now allows one request" in client.error
 
 

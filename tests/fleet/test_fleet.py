@@ -94,26 +94,29 @@ def test_new_owner_adopts_the_job_and_its_cache_at_the_peer(tiny_model, tmp_path
             return all(map(is_expected, requests)) and requests
 
         # The measured speeds of the stations decide which jobs go to the peer.
-        delegating_ids = []
-        while not delegating_ids:
+        delegated = []
+        while not delegated:
             assert len(ids) < 24, "no follower has delegated a job"
             submit_requests(6)
             started = wait_until(
                 lambda: fetch_requests(lambda r: r["token_ids"]), "all have a token"
             )
-            delegating_ids = [
-                request["owner"]
+            delegated = [
+                request
                 for request in started
                 if request["computed_at"] == ["station-1"]
                 and request["owner"] != leader_id
                 and not request["finish_reason"]
             ]
-        follower = home.coordinators[delegating_ids[0]]
+        adopted = min(delegated, key=lambda request: len(request["token_ids"]))
+        follower = home.coordinators[adopted["owner"]]
         home.kill_nodes([follower])
-        wait_until(
-            lambda: fetch_requests(lambda r: r["finish_reason"] or r["owner"] != follower.id),
-            "they have moved",
-        )
+
+        def has_moved(request):
+            is_ended = request["finish_reason"] and request["id"] != adopted["id"]
+            return is_ended or request["owner"] != follower.id
+
+        wait_until(lambda: fetch_requests(has_moved), "they have moved")
         for station in (home, peer):
             station.set_device_fault(station.devices[0], "throttle", {})
         finished = wait_until(lambda: fetch_requests(lambda r: r["finish_reason"]), "all finish")

@@ -202,9 +202,15 @@ TEST_F(EngineMergingTest, AnswersShareOneLaneBesideAPromptAndTakeItsLastRow) {
   ExpectReferenceAnswers();
   const uint32_t head_index = model_.GetConfig().GetMatrixCount() - 1;
   std::erase_if(requests_, [&](const Request& request) {
-    return request.message.weights().matrix_index() != head_index ||
-           !request.message.has_prefill_rows();
+    return request.message.weights().matrix_index() != head_index;
   });
+  // Only an owner whose answers end last runs without the others.
+  const auto first_unmerged = std::ranges::find_if(
+      requests_, [](const Request& request) { return request.message.merged_lane() == 0; });
+  for (const Request& request : std::span(first_unmerged, requests_.end()))
+    EXPECT_EQ(request.owner, first_unmerged->owner);
+  std::erase_if(requests_,
+                [](const Request& request) { return !request.message.has_prefill_rows(); });
   ASSERT_EQ(requests_.size(), 1);
   EXPECT_GT(requests_[0].message.merged_lane(), 0);
 }
