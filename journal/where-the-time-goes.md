@@ -78,7 +78,7 @@ so that machine was given up, with the new version's runs on it. Its warm-up the
 
 No resource is busy for more than 68% of the time, so the nodes mostly wait for each other. Two changes of coordination were tried, with switches that changed between windows on one running station. Their tokens were not compared with the reference.
 
-**A spare share.** Each tile goes to ten devices anyway, two of which send only a digest. With a ninth share, a round need not wait for its last device. Commit c0959c78 has that variant, and 47baa687 removes it.
+**A spare share.** With the two liars excluded, each tile goes to k = 8 devices. With a ninth share, a round need not wait for its last device. Commit c0959c78 has that variant, and 47baa687 removes it.
 
 **Not merging** removes the wait for other owners, and halves the number of rounds.
 
@@ -104,12 +104,15 @@ the emulated slow cores keep a server's memory speed, and on a board the memory 
 
 With two spare shares on Zen 4, these gained nothing either, against 31.9 to 40.1 tokens/s: no pacing (22.6 to 36.2), tiles for every device (27.4 to 39.0), one merged lane (35.6 to 36.2), two unmerged lanes for each owner (19.9 to 27.4), and no holding on the devices (24.1 to 27.7).
 
+**A correction.** This page first said that each tile goes to ten devices, two of which send a digest. That holds only before the exclusions: the quorum is k + f less the excluded devices. A later trace on 14 boards counted
+under 1% more products than k for each tile. The measurements above had the exclusions, so they stand, but a spare share is new work and not an upgraded digest. [main-job-on-14-boards.md](main-job-on-14-boards.md) follows up the points below.
+
 ## What stands in the way
 
 An answer's token is a chain of 160 rounds, and a station has only 25 rows to fill that chain's waits. More lanes read the shards more often, and fewer leave the nodes idle.
 
 1. **A round costs about 1 ms before its first share arrives,** whatever its size. That is 22% of a lane's time, and the same with or without merging.
-2. **Devices finish unevenly.** From half of them to the last takes 32%. Spare work moves that time but does not remove it, because 10 of the 12 honest devices already compute every tile, and each is stalled for a seventh of the time.
+2. **Devices finish unevenly.** From half of them to the last takes 32%. Spare work moves that time but does not remove it, because 8 of the 12 honest devices already compute every tile, and each is stalled for a seventh of the time.
 3. **Messages cost an owner more than its arithmetic,** 28% against 25%, and a device almost half as much as its products.
 4. **Merges are incomplete.** Batches of 4 or 5 rows, which are one owner's part of a lane, took 27% of the time in the devices' product kernels. Hedges and owners that are out of step probably cause them; that was not measured.
 
