@@ -738,3 +738,4 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [progress-test-misses-prompt](progress-test-misses-prompt.md): A test waited for the progress of a prompt that had already ended
 - [tests-tolerate-demotions](tests-tolerate-demotions.md): Cluster tests tolerated false demotions
 - [adoption-test-assumed-placement](adoption-test-assumed-placement.md): The test of an adopted job assumed its placement
+- [boot-test-counted-empty-file](boot-test-counted-empty-file.md): The test of a boot counted an unwritten file as saved

@@ -1,5 +1,7 @@
 """A board keeps its data across a boot, and keeps serving with a full or read-only card."""
 
+from contextlib import suppress
+
 import pytest
 from board_network import UPDATE, requires_root
 
@@ -10,7 +12,13 @@ pytestmark = requires_root
 
 
 def list_block_files(board):
-    return set(board.directory.glob("data/*/disk-cache/" + "?" * 64))
+    """Omits files that are created but not written yet, which a node deletes at its next start."""
+    paths = set()
+    for path in board.directory.glob("data/*/disk-cache/" + "?" * 64):
+        with suppress(FileNotFoundError):
+            if path.stat().st_size > 0:
+                paths.add(path)
+    return paths
 
 
 def test_boot_keeps_the_disk_cache_and_an_unwritable_card_stops_no_board_and_no_update(network):
