@@ -98,7 +98,7 @@ api::ApiOptions MakeApiOptions(const station::CoordinatorConfig& config,
     return PlanStationMemory(config, model).GetStatus();
   };
   options.check_config = [&](const std::string& text) {
-    return CheckProposedConfig(text, models.GetCurrentModel().get());
+    return CheckProposedConfig(text, config.directory, models.GetCurrentModel().get());
   };
   options.check_store_witnesses = std::bind_front(&store::EtcdStore::CheckWitnesses, &store);
   options.identify_store_loss = [&] { return store.IdentifyLoss(); };

@@ -87,13 +87,15 @@ Result<coordinator::MemoryPlan> PlanStationMemory(const station::CoordinatorConf
   return coordinator::MakeMemoryPlan(model, CreateConfiguredCode(config), GetMemoryLimits(config));
 }
 
-Status CheckProposedConfig(std::string_view text, const coordinator::ServedModel* served) {
+Status CheckProposedConfig(std::string_view text, const std::filesystem::path& node_directory,
+                           const coordinator::ServedModel* served) {
   CODEDLM_ASSIGN_OR_RETURN(const toml::table table,
                            station::ParseToml(text, station::kSpecFileName));
   CODEDLM_ASSIGN_OR_RETURN(
       station::CoordinatorConfig config,
       station::ParseCoordinatorConfig(table, station::kSpecFileName, station::FileAccess::kNone));
-  CODEDLM_RETURN_IF_ERROR(station::FitMemoryBudget(GetPhysicalMemoryBytes(), config));
+  CODEDLM_RETURN_IF_ERROR(
+      station::FitMemoryBudget(GetPhysicalMemoryBytes(), node_directory, config));
   if (served == nullptr) return {};
   CODEDLM_RETURN_IF_ERROR(CheckOperatorTexts(config, served->codec));
   CODEDLM_RETURN_IF_ERROR(

@@ -24,7 +24,8 @@ Result<coordinator::MemoryPlan> PlanStationMemory(const station::CoordinatorConf
 
 // Returns why a coordinator could not start on this board with the configuration `text` and the
 // model `served`, which may be null.
-Status CheckProposedConfig(std::string_view text, const coordinator::ServedModel* served);
+Status CheckProposedConfig(std::string_view text, const std::filesystem::path& node_directory,
+                           const coordinator::ServedModel* served);
 
 // Opens the model. Loads its secret weight keys from the cache directory, or derives them, which
 // reads and checks the whole model. `data_shard_count` is at most the configured k.
