@@ -5,4 +5,5 @@
 - **Cause.** The device refuses the hello and answers pings, which the pool called `rebuilding`. Remediation, the restart check and the upgrade all wait for that state to end.
 - **Fix.** A device before 0.5.0 without a shard is `unavailable`, and health names its version and `codedlm upgrade`. The upgrade also ignores the version that an excluded device reports, which could pass for a downgrade.
 - **Not chosen.** Refusing such a spare at its approval. Blank boards of 0.4.0 and 0.5.0 send the same report, so this would also refuse working spares.
+- **Cost.** None known.
 - **Test.** `RoundRunnerTest.DeviceOfAnUnsupportedReleaseIsUnavailableWithoutShards`, `StationHealthTest.NamesTheVersionOfAnUnsupportedDevice`, `test_version_of_an_excluded_device_does_not_block_an_upgrade`.

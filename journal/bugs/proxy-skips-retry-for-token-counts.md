@@ -4,4 +4,5 @@
 - **How it showed.** During an outage of 3 s a chat waited and succeeded, while `count_tokens` got 503 at once, also with a ready peer.
 - **Cause.** Only submissions, streams and batches had a retry time.
 - **Fix.** Every call that any station can answer waits and moves as a submission does.
+- **Cost.** These calls fail only after the retry time.
 - **Test.** `test_token_count_is_retried`.

@@ -5,4 +5,5 @@
 - **Cause.** A quarantine turns any state into `impaired`, which each of these checks accepted.
 - **Fix.** They use one predicate, `CoordinatorReport::CanAnswer`, and the restart check has its equivalent for the JSON status.
 - **What remains.** `margin.coordinators` still describes only the store, in which such a coordinator votes.
+- **Cost.** Beside a quarantine, `drain` refuses the only coordinator that answers.
 - **Test.** `RemediationControllerTest.CoordinatorInQuarantineDoesNotEndAReencoding`, `RestartCheckTest.CoordinatorInQuarantineIsNoSuccessor`. The model switch has none of its own.

@@ -5,4 +5,5 @@
 - **Cause.** The least memory of a device was computed only for k below the configured one.
 - **Fix.** It is computed for the configured k too.
 - **Two related bugs.** Such a board stayed `rebuilding` and got no spare, because it answers pings. It now has failed after as long as a dead one. And `margin.coordinators` was 1 with two of three coordinators in quarantine, although the third must not stop.
+- **Cost.** None known.
 - **Tests.** `RemediationPlannerTest.DeviceThatIsTooSmallForTheConfiguredCodeCountsAsAbsent` and `SpareReplacesADeviceThatIsTooSmallForItsShards`, and `StationHealthTest.MarginLeavesOneCoordinatorThatIsNotInQuarantine`.

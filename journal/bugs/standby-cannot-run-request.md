@@ -4,4 +4,5 @@
 - **How it showed.** Only in a unit test, with unequal memory plans.
 - **Cause.** The candidates for all of an owner's standbys were those of its first request.
 - **Fix.** Each request has its own candidates.
+- **Cost.** None known.
 - **Test.** `AssignerTest.StandbyCanRunItsRequestIfTheCapacitiesDiffer`.
