@@ -124,6 +124,8 @@ CommandRegistration::Action DefineImport(CLI::App& command) {
       .add_option("--max-context", options->max_context_length,
                   "Limit the model's context to this many tokens; default: the source's context")
       ->check(CLI::Range(2U, model::ModelConfig::kMaxContextLength));
+  command.add_flag("--trust-adapter-base", options->trusts_adapter_base,
+                   "Merge a LoRA adapter without comparing the weights with its base model");
   command.add_option("--name", options->name, "Model name in the API; default: from the source");
   command.add_option("--output", options->output_directory, "Model directory to write")->required();
   return [options, width_option = command.get_option("--weight-bits")] {

@@ -4,6 +4,7 @@ check_transformers.py compares adapters that PEFT has saved with PEFT's own outp
 """
 
 import json
+import os
 
 import numpy as np
 import pytest
@@ -32,7 +33,6 @@ FUSED_GATE_UP = "model.layers.1.mlp.gate_up_proj"
 ADAPTER_CONFIG = {
     "peft_type": "LORA",
     "task_type": "CAUSAL_LM",
-    "base_model_name_or_path": "owner/base",
     "r": 4,
     "lora_alpha": 8,
     "lora_dropout": 0.05,
@@ -65,8 +65,9 @@ def draw_adapter(tensors, ranks_and_scales):
 
 
 def write_adapter(directory, adapter, config_changes=None):
+    config = ADAPTER_CONFIG | {"base_model_name_or_path": str(directory)} | (config_changes or {})
     (directory / "adapter_config.json").write_text(
-        json.dumps(ADAPTER_CONFIG | (config_changes or {}), indent=2),
+        json.dumps(config, indent=2),
         encoding="utf-8-sig",
         newline="\r\n",
     )
@@ -199,7 +200,8 @@ def test_unexpected_adapter_tensors(tmp_path, adapter, edit_adapter, expected):
     ],
 )
 def test_incomplete_directory(tmp_path, adapter, removed_names, expected):
-    source = write_adapter(write_checkpoint(tmp_path / "source"), adapter)
+    config = {"base_model_name_or_path": "owner/base"}
+    source = write_adapter(write_checkpoint(tmp_path / "source"), adapter, config)
     for name in removed_names:
         (source / name).unlink()
     assert_refused(source, expected)
@@ -211,21 +213,7 @@ def test_adapter_is_not_applied_to_merged_weights(tmp_path):
     assert_refused(write_adapter(source, adapter), "already contain this adapter")
 
 
-@pytest.mark.parametrize(
-    "location",
-    [
-        "directory",
-        "cache",
-        pytest.param(
-            "elsewhere",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="An adapter has only the name of its base model",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("location", ["directory", "cache"])
 @pytest.mark.parametrize("weights", ["other", "merged"])
 def test_adapter_is_merged_only_into_its_base_model(tmp_path, monkeypatch, location, weights):
     monkeypatch.setenv("HF_HUB_CACHE", str(tmp_path / "cache"))
@@ -248,6 +236,31 @@ def test_adapter_is_merged_only_into_its_base_model(tmp_path, monkeypatch, locat
         pytest.fail(result.stderr)
     source = write_checkpoint(tmp_path / "wrong", {}, lambda values: values.update(changed))
     assert_refused(write_adapter(source, adapter, config), QUERY, "the adapter's base model")
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [
+        ("owner/base", "not on this machine"),
+        (None, "base_model_name_or_path is not set"),
+        ("renamed", "which lacks"),
+        ("truncated", "which is unreadable"),
+    ],
+)
+def test_adapter_without_a_comparable_base_needs_the_option(
+    tmp_path, monkeypatch, adapter, name, expected
+):
+    monkeypatch.setenv("HF_HUB_CACHE", str(tmp_path / "cache"))
+    if name in ("renamed", "truncated"):
+        base = write_checkpoint(tmp_path / name)
+        write_safetensors(base / "model.safetensors", {"other.weight": np.ones(2)})
+        if name == "truncated":
+            os.truncate(base / "model.safetensors", 9)
+        name = str(base)
+    config = {"base_model_name_or_path": name}
+    source = write_adapter(write_checkpoint(tmp_path / "source"), adapter, config)
+    assert_refused(source, expected, "--trust-adapter-base")
+    import_model(source, tmp_path / "trusted", "--weight-bits=8", "--trust-adapter-base")
 
 
 def test_pytorch_copy_of_the_adapter_must_hold_the_same_weights(tmp_path):

@@ -61,29 +61,40 @@ Result<bool> HaveEqualValues(const SourceTensor& left, const SourceTensor& right
 
 }  // namespace
 
-Result<std::string> CheckAdapterBase(const fs::path& directory, const SourceTensors& tensors) {
+Status CheckAdapterBase(const fs::path& directory, const SourceTensors& tensors) {
   CODEDLM_ASSIGN_OR_RETURN(const Json config, ReadJsonFile(directory / kAdapterConfigName));
   const Json& name = GetMember(config, "base_model_name_or_path");
-  if (!name.is_string() || !IsSet(name)) return std::string();
+  const auto make_unchecked_error = [&](std::string_view reason) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the weights in {} cannot be compared with the adapter's base model {}, {}. "
+                     "If they are that model's, and do not contain the adapter, pass "
+                     "--trust-adapter-base",
+                     directory.string(), FormatJson(name), reason);
+  };
+  if (!name.is_string() || !IsSet(name))
+    return make_unchecked_error("because base_model_name_or_path is not set");
   const fs::path base_directory = LocateModel(name, GetMember(config, "revision"));
-  // The cache may have only some files, or quantized weights.
   const Result<WeightFiles> files = ListWeightFiles(base_directory);
-  if (!files.IsOk()) return name.get<std::string>();
+  if (!files.IsOk())
+    return make_unchecked_error("whose weights are not on this machine; `hf download` caches them");
   const Result<SourceTensors> base_tensors = OpenSourceTensors(base_directory, files->base_names);
-  if (!base_tensors.IsOk()) return name.get<std::string>();
+  if (!base_tensors.IsOk()) {
+    return make_unchecked_error(
+        fmt::format("which is unreadable: {}", base_tensors.GetStatus().GetMessage()));
+  }
   for (const auto& [tensor_name, tensor] : tensors) {
     const auto expected = base_tensors->find(tensor_name);
-    if (expected == base_tensors->end()) continue;
+    if (expected == base_tensors->end())
+      return make_unchecked_error(fmt::format("which lacks {}", AbbreviateJson(tensor_name)));
     CODEDLM_ASSIGN_OR_RETURN(const bool is_equal, HaveEqualValues(expected->second, tensor));
     if (is_equal) continue;
     return MakeError(StatusCode::kInvalidArgument,
                      "tensor {} differs from that of the adapter's base model in {}; copy that "
-                     "model's weights into {}, or delete base_model_name_or_path from {} to merge "
-                     "the adapter into other weights",
-                     AbbreviateJson(tensor_name), base_directory.string(), directory.string(),
-                     kAdapterConfigName);
+                     "model's weights into {}, or pass --trust-adapter-base to merge the adapter "
+                     "into other weights",
+                     AbbreviateJson(tensor_name), base_directory.string(), directory.string());
   }
-  return std::string();
+  return {};
 }
 
 }  // namespace codedlm::model

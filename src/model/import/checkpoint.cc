@@ -164,7 +164,7 @@ SourceLayer TakeLayer(const SourceConfig& source, uint32_t index, TensorSelector
 }  // namespace
 
 Result<Checkpoint> OpenCheckpoint(const std::filesystem::path& directory, const WeightFiles& files,
-                                  const SourceConfig& config) {
+                                  const SourceConfig& config, bool trusts_adapter_base) {
   CODEDLM_ASSIGN_OR_RETURN(SourceTensors tensors, OpenSourceTensors(directory, files.base_names));
   CODEDLM_RETURN_IF_ERROR(CheckPytorchCopy(directory, "pytorch_model", tensors));
   if (config.is_multimodal) {
@@ -176,10 +176,11 @@ Result<Checkpoint> OpenCheckpoint(const std::filesystem::path& directory, const 
     }
     CODEDLM_ASSIGN_OR_RETURN(tensors, SelectTextTensors(std::move(tensors)));
   }
+  if (files.has_adapter && !trusts_adapter_base)
+    CODEDLM_RETURN_IF_ERROR(CheckAdapterBase(directory, tensors));
   tensors = RestoreTensorNames(std::move(tensors), config.has_tied_embeddings);
   Checkpoint checkpoint{.has_adapter = files.has_adapter};
   if (files.has_adapter) {
-    CODEDLM_ASSIGN_OR_RETURN(checkpoint.unverified_base_name, CheckAdapterBase(directory, tensors));
     CODEDLM_RETURN_IF_ERROR(ApplyLoraAdapter(directory, config.has_tied_embeddings, tensors));
   }
   TensorSelector selector(std::move(tensors));

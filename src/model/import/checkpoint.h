@@ -30,11 +30,10 @@ struct Checkpoint {
   std::vector<float> final_norm;
   std::vector<SourceLayer> layers;
   bool has_adapter = false;
-  std::string unverified_base_name;  // The result of CheckAdapterBase.
 };
 
 // Applies any adapter of `files`. A missing, misshapen or unknown tensor is an error that names it.
 Result<Checkpoint> OpenCheckpoint(const std::filesystem::path& directory, const WeightFiles& files,
-                                  const SourceConfig& config);
+                                  const SourceConfig& config, bool trusts_adapter_base);
 
 }  // namespace codedlm::model

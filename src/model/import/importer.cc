@@ -99,12 +99,6 @@ class Importer {
     if (config_.is_multimodal)
       progress_.ReportMessage("importing the text model without the vision model");
     if (checkpoint_.has_adapter) progress_.ReportMessage("merging the directory's LoRA adapter");
-    if (!checkpoint_.unverified_base_name.empty()) {
-      progress_.ReportMessage(fmt::format(
-          "warning: the adapter's base model {} is not on this machine, so the weights cannot be "
-          "compared with it",
-          AbbreviateJson(checkpoint_.unverified_base_name)));
-    }
     if (!options_.calibration_path.empty()) {
       Result<CalibrationText> text =
           ReadCalibrationText(options_.calibration_path, codec, config_.model.context_length);
@@ -265,8 +259,9 @@ Result<ImportLoss> ImportModel(const ImportOptions& options, ThreadPool& pool) {
   CODEDLM_RETURN_IF_ERROR(ChooseArithmeticVersion(options.arithmetic_version, config));
   config.rotates_values = options.arithmetic_version >= 2;
   config.model.has_narrow_cache = options.has_narrow_cache.value_or(config.model.has_narrow_cache);
-  CODEDLM_ASSIGN_OR_RETURN(Checkpoint checkpoint,
-                           OpenCheckpoint(options.source_directory, files, config));
+  CODEDLM_ASSIGN_OR_RETURN(
+      Checkpoint checkpoint,
+      OpenCheckpoint(options.source_directory, files, config, options.trusts_adapter_base));
   CODEDLM_ASSIGN_OR_RETURN(Bytes bundle, text::ImportTextBundle(options.source_directory));
   Importer importer(options, std::move(config), std::move(checkpoint), std::move(bundle), pool);
   Result<ImportLoss> loss = importer.ImportModel();

@@ -28,6 +28,8 @@ struct ImportOptions {
   // Whether a model that exceeds that limit only by its `weight_bits` gets 8 bits, and no error.
   bool falls_back_to_eight_bits = false;
   uint32_t max_context_length = UINT32_MAX;  // Lowers the context length of the source.
+  // Whether an adapter is merged without comparing the weights with the base model that it names.
+  bool trusts_adapter_base = false;
   // A text file. Empty lets the model sample its own calibration text.
   std::filesystem::path calibration_path;
   // Optional. Receives lines for the user: progress and warnings.
