@@ -98,12 +98,29 @@ bool StartsBareCall(const AnswerFormat& format, std::string_view text) {
          (StartsArguments(text) && format.content_schema.empty() && IsValidFunctionName(name));
 }
 
-// Returns a pattern for those parameters of `function` that `text` has.
-std::string FormatParameterPattern(const AnswerFormat::Function& function, std::string_view text) {
+// Returns a pattern for a line with only the function's name and at most one value for each of its
+// parameters, such as `rain north` or `rain("New York", 3)`. A name of one word may also start a
+// line of prose or of a shell script, so it counts only in the answer's last line.
+std::string FormatPositionalPattern(const AnswerFormat::Function& function,
+                                    const Json& parameters) {
+  constexpr size_t kMaxValueCount = 8;
+  constexpr std::string_view kValue =
+      R"((?:"[^"\n]{0,200}+"|'[^'\n]{0,200}+'|(?:\p{Lu}\p{L}{0,32}+ (?=\p{Lu})){0,3}+)"
+      R"((?!@\b)(?:[\p{L}\p{N}/]|-\p{N})[^\s,()`*]{0,200}+(?<![.:;!?])))";
+  if (parameters.empty()) return "(?!)";
+  const std::string values = fmt::format("(?&value)(?:(?:, ?| )(?&value)){{0,{}}}",
+                                         std::min(parameters.size(), kMaxValueCount) - 1);
+  const bool is_compound = function.name.find_first_of("_-") != std::string::npos;
+  return fmt::format(R"((?(DEFINE)(?<value>{0}))(?:\A|\n)[ \t]{{0,8}}+`?(?:[$/] ?)?)"
+                     R"(NAME(?: {1}|\({1}\))`?{2})",
+                     kValue, values, is_compound ? R"( {0,8}+(?:\r?\n|\z))" : R"(~\z)");
+}
+
+// Returns a pattern for those of `parameters` that `text` has.
+std::string FormatParameterPattern(const Json& parameters, std::string_view text) {
   constexpr size_t kMaxPatternSize = 2048;
   std::string pattern = "(?:(?!)";
-  const Json schema = Json::parse(function.schema, nullptr, /*allow_exceptions=*/false);
-  for (const auto& [name, value] : GetMember(schema, "properties").items()) {
+  for (const auto& [name, value] : parameters.items()) {
     if (pattern.size() < kMaxPatternSize && IsValidFunctionName(name) &&
         text.find(name) != std::string_view::npos) {
       pattern += fmt::format(R"(|\Q{}\E)", name);
@@ -134,18 +151,21 @@ std::optional<size_t> FindCallRemnant(const AnswerFormat& format, std::string_vi
 Result<std::string> FindForeignCall(const AnswerFormat& format, std::string_view text) {
   // Content that must match a schema cannot be mistaken for a call.
   if (format.functions.empty() || !format.content_schema.empty()) return std::string();
-  std::string pattern = fmt::format("{}", fmt::join(kForeignCallPatterns, "|"));
-  boost::algorithm::replace_all(pattern, "~", R"([ \t\r\n]{0,64}+)");
-  boost::algorithm::replace_all(pattern, "Q", R"(["'`]?)");
   // The pattern is compiled for each name that the text has, which bounds its size.
   for (const AnswerFormat::Function& function : format.functions) {
     if (text.find(function.name) == std::string_view::npos) continue;
     const std::string name =
         fmt::format(R"((?<![A-Za-z0-9_])\Q{}\E(?![A-Za-z0-9_]))", function.name);
-    std::string function_pattern = boost::algorithm::replace_all_copy(pattern, "NAME", name);
-    boost::algorithm::replace_all(function_pattern, "@", FormatParameterPattern(function, text));
+    const Json schema = Json::parse(function.schema, nullptr, /*allow_exceptions=*/false);
+    const Json& parameters = GetMember(schema, "properties");
+    std::string pattern = fmt::format("{}|{}", fmt::join(kForeignCallPatterns, "|"),
+                                      FormatPositionalPattern(function, parameters));
+    boost::algorithm::replace_all(pattern, "~", R"([ \t\r\n]{0,64}+)");
+    boost::algorithm::replace_all(pattern, "Q", R"(["'`]?)");
+    boost::algorithm::replace_all(pattern, "NAME", name);
+    boost::algorithm::replace_all(pattern, "@", FormatParameterPattern(parameters, text));
     CODEDLM_ASSIGN_OR_RETURN(const text::SplitPattern compiled_pattern,
-                             text::SplitPattern::Compile(function_pattern, /*keeps_gaps=*/false));
+                             text::SplitPattern::Compile(pattern, /*keeps_gaps=*/false));
     std::vector<std::string> matches;
     CODEDLM_RETURN_IF_ERROR(compiled_pattern.SplitText(text, matches));
     if (!matches.empty()) return matches.front();

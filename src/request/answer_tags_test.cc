@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "request/test_answers.h"
 
 // Tags of reasoning and of calls, for bundles with and without TextBundle::has_token_rules.
@@ -101,10 +99,23 @@ TEST(AnswerTagsTest, EarlierBundleKeepsTheFinishReasonOfAForeignCall) {
             "|now(x=1)|");
 }
 
-TEST(AnswerTagsTest, KnownIssueCallInAnUnlistedFormIsContent) {
-  const std::string answer =
-      DescribeTaggedAnswer(CreateVersionedCodec(4, kTaggedCall), kValveTools, "close_valve north");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answer, IsMalformedCallError()), "close_valve north");
+TEST(AnswerTagsTest, CallWithPositionalValuesIsNeverContent) {
+  constexpr const char* kTools = R"("tools": [
+      {"function": {"name": "close_valve", "parameters": {"properties": {"field": {}}}}},
+      {"function": {"name": "spray", "parameters": {"properties": {"crop": {}, "dose": {}}}}}])";
+  const text::TextCodec codec = CreateVersionedCodec(4, kTaggedCall);
+  for (const char* text :
+       {"close_valve north", "close_valve north\nThe valve is closed.", "close_valve(north)",
+        "```\n$ close_valve 3\n```", "`close_valve San José`", "close_valve 'north field'",
+        "At once.\nspray maize 2.5\n", "spray(maize, -2)"}) {
+    EXPECT_THAT(DescribeTaggedAnswer(codec, kTools, text), IsMalformedCallError()) << text;
+  }
+  for (const std::string text :
+       {"close_valve", "close_valve works.", "close_valve stops the water", "close_valve FIELD:",
+        "close_valve field", "close_valve(field)", "spray(crop, dose)", "close_valve - valves",
+        "Use close_valve here", "spray early\nrinse twice", "```sh\nspray maize\n```"}) {
+    EXPECT_EQ(DescribeTaggedAnswer(codec, kTools, text), "|" + text + "|");
+  }
 }
 
 TEST(AnswerTagsTest, ThinkBlockIsReasoningAndItsCallIsADraft) {
