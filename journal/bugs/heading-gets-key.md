@@ -9,12 +9,10 @@
 - **Undecidable.** No rule on the file can tell the two apart: the same bytes can be a list of people. A list of words for places would
   fail in the next language. Asking about every list with one column would stop each script that imports one, and a
   confirmation that always appears is not read. The surplus key goes only to the operator.
-- **Test.** `tests/cooperative/test_member_keys.py`, `test_heading_that_is_a_proper_name_gets_no_key`, and `MemberListTest.AListWithHeadingsIsRecognizedByItsFirstRow`.
-  `MemberListTest.MembersMayShareANameWithTheFirst` guards against the attempt.
 
 Narrowed in 0.5.0 ([member-revocations](../member-revocations.md)): a name with a word for a group causes a question, so `Upper Valley` gets no key.
 
-## The first row
+## The first row (removed)
 
 A list with headings starts with one, and one doubtful row is enough to refuse the list. Rules that would match some person among 300 can therefore apply to the first row alone:
 a prefix of place names, capitals, and only one of several name columns. They apply only if that row has no other cells than remarks. The last two first compared it only with the second row,
@@ -32,5 +30,12 @@ The lists of this measurement came from Faker 40.92.0, had one column, and went 
 ## The limit
 
 The other 60 headings have several words and no known prefix. `Ricardo Palma` is a district of Peru and a person, so the same bytes are a list with a heading and a list without.
-Any program either gives that heading a key or refuses an ordinary list. A heading that an empty row sets apart [now causes a question](footer-gets-key.md). The rest is a known issue, with the test `KnownIssueHeadingThatIsNotSetApartGetsAKey`.
-The operator needs to check only the first row, and the surplus key is only in the operator's file.
+Any program either gives that heading a key or asks about an ordinary list.
+
+## The fix
+
+The import now asks. A row with only a name is ambiguous in every list of several rows, so the place prefixes and the rules for the first and the last row are deleted.
+The objection above counted an unattended import of a single column as worth an unintended key. A script states its decision once, with `--lines 2-`.
+
+- **Cost.** A list with only names and remarks needs a confirmation or `--lines`. So does one in which a member has no other cell.
+- **Tests.** `MemberListTest.ARowWithOnlyANameMayBeAHeading`, and `test_heading_that_looks_like_a_name_gets_no_key` in `tests/cooperative/test_member_keys.py`.

@@ -76,6 +76,7 @@ CsvTable SplitCsv(std::string_view text, char delimiter) {
       row.cells.push_back(*std::move(cell));
       if (text.empty() || ConsumeLineEnd(text)) break;
       text.remove_prefix(1);
+      row.has_space_after_delimiter.push_back(text.starts_with(' '));
     }
     row.last_line_number = line_number;
     while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();

@@ -60,15 +60,6 @@ bool ContainsGroupWord(std::string_view text) {
   return MatchesPattern(text, kGroupWord);
 }
 
-bool HasPlacePrefix(std::string_view text) {
-  static const std::regex kPrefix(
-      "^(san|sant[ao]|s(a|ã)o|sainte?|st[aeo]?\\.?|el|l[ao]s|la|les?|vill?a|puerto|porto?|fort|"
-      "cerro|monte?|mount|lake|r(i|í)o|valle|pampa|campo|nuev[ao]|nov[ao]|new|alt[ao]|baj[ao]|"
-      "upper|"
-      "lower|north|south|east|west)[ -]");
-  return MatchesPattern(text, kPrefix);
-}
-
 NameColumns FindNameColumns(const std::vector<std::string>& cells,
                             const std::vector<std::string>& requested) {
   std::vector<std::string> headers(cells.size());

@@ -25,9 +25,6 @@ ColumnKind ClassifyHeader(std::string_view header);
 // Whether normalized `text` has a word for a group of members, such as "district" or "total".
 bool ContainsGroupWord(std::string_view text);
 
-// Whether normalized `text` starts as many place names do, such as "Santa Rosa" or "Los Olivos".
-bool HasPlacePrefix(std::string_view text);
-
 struct NameColumns {
   std::vector<size_t> indices;  // In the order of the name's parts. Empty if there is no name.
   bool is_full_name = false;    // Whether the header or the caller says that no part is missing.

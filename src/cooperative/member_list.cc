@@ -6,6 +6,7 @@
 #include <charconv>
 #include <fstream>
 #include <map>
+#include <regex>
 #include <set>
 #include <span>
 
@@ -122,7 +123,7 @@ std::string FindColumnAmbiguity(const MemberTable& table, std::span<const Listed
     const bool may_be_part =
         names.is_full_name
             ? std::ranges::any_of(names.indices, has_same_header)
-            : kind == ColumnKind::kNamePart || (kind == ColumnKind::kUnknown && !are_names_whole);
+            : kind == ColumnKind::kNamePart || (kind != ColumnKind::kRemarks && !are_names_whole);
     if (!may_be_part || IsNameColumn(table, column) || std::ranges::none_of(table.rows, has_text))
       continue;
     return fmt::format(
@@ -213,31 +214,6 @@ std::string FindGapAmbiguity(const MemberTable& table) {
       row->line_number, "follows an empty row, so one of the two parts may be a heading or a note");
 }
 
-// A list with headings starts with one, so each rule needs a match of the first row. In a long
-// list, it would otherwise match some person's row.
-bool MayStartWithHeading(const MemberTable& table, std::span<const ListedMember> members) {
-  const auto is_upper_case = [](const ListedMember& member) {
-    return std::ranges::none_of(member.name,
-                                [](char byte) { return byte >= 'a' && byte <= 'z'; }) &&
-           std::ranges::any_of(member.name, [](char byte) { return byte >= 'A' && byte <= 'Z'; });
-  };
-  const auto has_one_name_cell = [&](const CsvRow& row) {
-    return std::ranges::count_if(table.name_columns.indices,
-                                 [&](size_t column) { return !GetCell(row, column).empty(); }) == 1;
-  };
-  // The first row and a later one have the form, and each such row is above one that lacks it.
-  const auto marks_headings = [](const auto& rows, const auto& has_form) {
-    const auto have_form = [&](const auto& row, const auto& next) {
-      return has_form(row) && has_form(next);
-    };
-    return has_form(rows.front()) && !has_form(rows.back()) &&
-           std::ranges::count_if(rows, has_form) > 1 &&
-           std::ranges::adjacent_find(rows, have_form) == rows.end();
-  };
-  return (members.size() > 1 && HasPlacePrefix(members[0].name)) ||
-         marks_headings(members, is_upper_case) || marks_headings(table.rows, has_one_name_cell);
-}
-
 // Sorting a sheet can move its header between the members.
 std::string FindTitleAmbiguity(const MemberTable& table) {
   if (table.title_rows.empty() || table.header.follows_empty_row) return {};
@@ -249,25 +225,10 @@ std::string FindTitleAmbiguity(const MemberTable& table) {
   return {};
 }
 
-std::string FindNoteAmbiguity(const MemberTable& table, std::span<const ListedMember> members) {
-  const auto ends_in_lower_case = [](const ListedMember& member) {
-    const char letter = member.name[member.name.rfind(' ') + 1];
-    return letter >= 'a' && letter <= 'z';
-  };
-  if (FindRowsWithAttributes(table).back() || !ends_in_lower_case(members.back()) ||
-      ends_in_lower_case(members.front())) {
-    return {};
-  }
-  return FormatLineAmbiguity(table.rows.back().line_number,
-                             "ends in a word in lower case, so it may be a note");
-}
-
 // Returns why the rows below the header may not be exactly `members`, or an empty string.
 std::string FindLineAmbiguity(const MemberTable& table, std::span<const ListedMember> members,
                               const std::vector<std::string>& requested) {
   const std::vector<bool> has_attributes = FindRowsWithAttributes(table);
-  const bool expects_attributes =
-      2 * std::ranges::count(has_attributes, true) >= std::ssize(members);
   const bool expects_several_words = HaveMostNamesSeveralWords(members);
   for (size_t index = 0; index < members.size(); ++index) {
     const CsvRow& row = table.rows[index];
@@ -276,20 +237,41 @@ std::string FindLineAmbiguity(const MemberTable& table, std::span<const ListedMe
       reason = "may be the header";
     } else if (ContainsGroupWord(members[index].name)) {
       reason = "may be a total or a heading";
-    } else if (expects_attributes && !has_attributes[index]) {
-      reason = "lacks the other rows' cells, so it may be a heading";
-    } else if (expects_several_words && IsSingleWord(members[index]) &&
-               (!has_attributes[index] || index + 1 == members.size())) {
+    } else if (members.size() > 1 && !has_attributes[index]) {
+      reason = "has only a name, as a heading or a note has";
+    } else if (expects_several_words && IsSingleWord(members[index])) {
       reason = "has only one word, so it may be a heading or a total";
     }
     if (!reason.empty()) return FormatLineAmbiguity(row.line_number, reason);
   }
-  if (!has_attributes[0] && MayStartWithHeading(table, members))
-    return FormatLineAmbiguity(table.rows[0].line_number, "may be the first of several headings");
   for (size_t column = 0; column < table.header.cells.size(); ++column) {
     if (std::string text = FindCellAmbiguity(table, column); !text.empty()) return text;
   }
   return FindTitleAmbiguity(table);
+}
+
+// Returns why the name in a member's row may be incomplete or have a prefix, or an empty string.
+std::string FindNameAmbiguity(const MemberTable& table, std::span<const ListedMember> members) {
+  static const std::regex kRowNumber(R"(^[0-9]+ ?[-.)]+ )");
+  for (size_t index = 0; index < members.size(); ++index) {
+    const CsvRow& row = table.rows[index];
+    if (std::regex_search(members[index].name, kRowNumber)) {
+      return fmt::format("the name in line {} starts with a number; move it to its own column",
+                         row.line_number);
+    }
+    const std::vector<bool>& spaces = row.has_space_after_delimiter;
+    const auto is_split = [&](size_t column) {
+      return column + 1 < row.cells.size() && spaces[column] &&
+             std::count(spaces.begin(), spaces.begin() + std::ssize(row.cells) - 1, false) > 0;
+    };
+    if (std::ranges::any_of(table.name_columns.indices, is_split)) {
+      return fmt::format(
+          "line {} has a space after only some delimiters, so one may belong to the name; put "
+          "quotes around the name, or remove the space",
+          row.line_number);
+    }
+  }
+  return {};
 }
 
 bool SelectsLines(std::span<const LineRange> ranges, size_t first, size_t last) {
@@ -406,8 +388,7 @@ Result<MemberList> ParseMemberList(std::string bytes, const MemberListOptions& o
   list.ambiguities = {FindColumnAmbiguity(table, list.members),
                       ranges.empty() ? FindLineAmbiguity(table, list.members, requested) : "",
                       ranges.empty() ? FindGapAmbiguity(table) : "",
-                      ranges.empty() ? FindNoteAmbiguity(table, list.members) : "",
-                      layout_ambiguity};
+                      FindNameAmbiguity(table, list.members), layout_ambiguity};
   std::erase(list.ambiguities, "");
   return list;
 }

@@ -1,7 +1,6 @@
 #include "cooperative/member_list.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace codedlm::cooperative {
 namespace {
@@ -41,21 +40,25 @@ TEST(MemberListTest, SpreadsheetDialectsGiveTheSameNames) {
            "user,mail\nJosé García,jose1@farm.example\nAna O'Neil,ana@farm.example\n",
            "Nom;Prénom\nGarcía;José\nO'Neil;Ana\n",
        }) {
-    EXPECT_THAT(ReadCertainNames(text), ElementsAre("José García", "Ana O'Neil")) << text;
+    EXPECT_THAT(
+        ReadCertainNames(text, {.line_ranges = {fmt::format(
+                                    "{}-", ParseMemberList(text, {})->members[0].line_number)}}),
+        ElementsAre("José García", "Ana O'Neil"))
+        << text;
   }
 }
 
 TEST(MemberListTest, ASingleColumnKeepsTheCommaOfAName) {
-  EXPECT_THAT(ReadCertainNames("name\nGarcía, José\n\"Li, Na\"\n"),
+  EXPECT_THAT(ReadCertainNames("name\nGarcía, José\n\"Li, Na\"\n", {.line_ranges = {"2-"}}),
               ElementsAre("García, José", "Li, Na"));
 }
 
 TEST(MemberListTest, EmptyRowsRemarksAndAttributesNeedNoOption) {
   for (const char* text : {
-           "Name\n\nRosa Quispe\n\nJuan Flores\n",
+           "Name;Village\n\nRosa Quispe;North\n\nJuan Flores;North\n",
            "Name;Village\nRosa Quispe;North\nJuan Flores;Km 12\n",
-           "Name,Remarks\nRosa Quispe,paid 2026\nJuan Flores,\n,\n",
-           "Nombre;Apellido;Observaciones\nRosa;Quispe;\nJuan;Flores;nuevo socio\n",
+           "Name,Town,Remarks\nRosa Quispe,N,paid 2026\nJuan Flores,S,\n,\n",
+           "Nombre;Apellido;Zona;Observaciones\nRosa;Quispe;N;\nJuan;Flores;S;nuevo socio\n",
            "Name;Group\nRosa Quispe;1\nJuan Flores;1\n",
            "Name;No.\nRosa Quispe;17\nJuan Flores;4\n",
            "Name;Bemerkung\nRosa Quispe;neu\nJuan Flores;Vorstand\n",
@@ -109,10 +112,14 @@ TEST(MemberListTest, TotalsHeadingsNotesAndFormsNeedLinesInAnyLanguage) {
   };
   for (const auto& [text, line_ranges] : lists) {
     EXPECT_THAT(GetAmbiguities(text), HasSubstr("--lines")) << text;
-    EXPECT_THAT(ReadCertainNames(text, {.line_ranges = line_ranges}), ElementsAre("Ana", "Li"))
+    EXPECT_THAT(
+        ReadCertainNames(
+            text, {.name_columns = {text.ends_with("Full name\nnorth,Ana\nsouth,Li\n") ? "Full name"
+                                                                                       : "Name"},
+                   .line_ranges = line_ranges}),
+        ElementsAre("Ana", "Li"))
         << text;
   }
-  EXPECT_THAT(GetAmbiguities("Name\nNorth\nAna Soto\n"), HasSubstr("line 2 has only one word"));
   EXPECT_THAT(GetAmbiguities("Name;Phone\nAna Soto;0612\nGesamt;1\n"),
               HasSubstr("line 3 has only one word"));
   for (const char* range : {"", "0", "-3", "3-2", "2-x", "2..3", "2-99999999999999999999x"}) {
@@ -132,9 +139,10 @@ TEST(MemberListTest, ARowThatIsSetApartIsAmbiguousWhateverItsWords) {
        }) {
     EXPECT_THAT(GetAmbiguities(text), HasSubstr("follows an empty row")) << text;
   }
-  EXPECT_THAT(GetAmbiguities("Name\nAna Ruiz\nvacant\nEva Huber\n"), HasSubstr("only one word"));
+  EXPECT_THAT(GetAmbiguities("Name;Village\nAna Ruiz;a\nvacant;a\nEva Huber;b\n"),
+              HasSubstr("line 3 has only one word"));
   EXPECT_THAT(GetAmbiguities("Name\n\nAna Ruiz\n\nEva Huber\n\nPrepared by the secretary\n"),
-              HasSubstr("may be a note"));
+              HasSubstr("--lines"));
 }
 
 TEST(MemberListTest, ACellOverSeveralLinesMayHideMembers) {
@@ -143,9 +151,9 @@ TEST(MemberListTest, ACellOverSeveralLinesMayHideMembers) {
     EXPECT_THAT(GetAmbiguities(text), HasSubstr("a quote in line 2 ends")) << text;
     EXPECT_THAT(GetAmbiguities(text, {.line_ranges = {"2-"}}), HasSubstr("a quote in")) << text;
   }
-  EXPECT_THAT(
-      ReadCertainNames("Name,Station\r\nAna,\"a\r\nb\"\r\nLi,c", {.line_ranges = {"2", "4"}}),
-      ElementsAre("Ana", "Li"));
+  EXPECT_THAT(ReadCertainNames("Name,Station\r\nAna,\"a\r\nb\"\r\nLi,c",
+                               {.name_columns = {"Name"}, .line_ranges = {"2", "4"}}),
+              ElementsAre("Ana", "Li"));
   EXPECT_THAT(GetListError("Name\nAna Ruiz\tnorth\n"), HasSubstr("the row has 2 cells"));
 }
 
@@ -158,45 +166,44 @@ TEST(MemberListTest, AHeaderOverSeveralLinesMayHideMembers) {
               ElementsAre("Ana", "Li"));
 }
 
-TEST(MemberListTest, MembersMayShareANameWithTheFirst) {
-  EXPECT_EQ(ReadCertainNames("Name\nAna Ruiz\nLi Na\nEva Ruiz\nBo Berg\n").size(), 4);
+// Ricardo Palma is a district and a person, so no rule on the words can decide such a row.
+TEST(MemberListTest, ARowWithOnlyANameMayBeAHeading) {
+  for (const char* text : {
+           "Name\nRicardo Palma\nAna Ruiz\nEva Huber\n",
+           "Name;Remarks\nRicardo Palma;\nAna Ruiz;new\nEva Huber;new\n",
+           "Nombre;Apellido\nRicardo Palma;\nAna;Ruiz\nEva;Huber\n",
+           "Name;Phone\nRicardo Palma;\nAna Ruiz;\nEva Huber;0612\n",
+       }) {
+    EXPECT_THAT(GetAmbiguities(text), HasSubstr("line 2 has only a name")) << text;
+    EXPECT_THAT(ReadCertainNames(text, {.line_ranges = {"3-"}}),
+                ElementsAre("Ana Ruiz", "Eva Huber"));
+  }
+  EXPECT_THAT(ReadCertainNames("Name\nRicardo Palma\n"), ElementsAre("Ricardo Palma"));
 }
 
-TEST(MemberListTest, AListWithHeadingsIsRecognizedByItsFirstRow) {
-  for (const char* text : {
-           "Name\nSanta Rosa\nAna Ruiz\nRicardo Palma\nEva Huber\n",
-           "Nome;Notas\nSÃO JOÃO;\nANA RUIZ;nova\nBOA VISTA;\nEVA HUBER;\n",
-           "Name\nRICARDO PALMA\nAna Ruiz\nTRES CRUCES\nEva Huber\n",
-           "Nombre;Apellido\nRicardo Palma;\nAna;Ruiz\nTres Cruces;\nEva;Huber\n",
-       }) {
-    EXPECT_THAT(GetAmbiguities(text), HasSubstr("line 2 may be the first of several")) << text;
-    EXPECT_EQ(ReadCertainNames(text, {.line_ranges = {"3", "5"}}).size(), 2) << text;
+TEST(MemberListTest, ACellThatMayNotBeTheWholeNameIsAmbiguousAlsoWithLines) {
+  for (const MemberListOptions& options : {MemberListOptions{}, {.line_ranges = {"2-"}}}) {
+    EXPECT_THAT(
+        GetAmbiguities("Name,Station,Notes\nAna Ruiz,south\nSoto Vega, Eva,north\nLi Na,east\n",
+                       options),
+        HasSubstr("line 3 has a space after only some delimiters"));
+    EXPECT_THAT(GetAmbiguities("Name;Station\n1. Ana Ruiz;north\n2. Li Na;south\n", options),
+                HasSubstr("line 2 starts with a number"));
+    EXPECT_THAT(GetAmbiguities("Name;Family group\nAna;Ruiz\nEva;Huber\n", options),
+                HasSubstr("--column"));
   }
-  for (const char* text : {
-           "Name\nAna Ruiz\nSanta Rosa\nEVA HUBER\n",
-           "Name\nANA RUIZ\nLI NA\nEva Huber\n",
-           "Name\nANA RUIZ\nLi Na\nEva Huber\n",
-           "Name\nANA RUIZ\nLi Na\nEVA HUBER\n",
-           "Name\nSandra Ruiz\nLi Na\nEva Huber\n",
-           "Name\n王 芳\nLi Na\nEva Huber\n",
-           "Name;Village\nSanta Rosa;north\nLi Na;north\nEva Huber;south\n",
-       }) {
-    EXPECT_EQ(ReadCertainNames(text).size(), 3) << text;
-  }
-}
-
-// Ricardo Palma is a district and a person, so these bytes are also a list of three members.
-TEST(MemberListTest, KnownIssueHeadingThatIsNotSetApartGetsAKey) {
-  const std::string ambiguities = GetAmbiguities("Name\nRicardo Palma\nAna Ruiz\nEva Huber\n");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ambiguities, HasSubstr("line 2")), "ambiguities");
+  EXPECT_THAT(ReadCertainNames("Name, Station, Notes\nAna Ruiz, south, new\nLi Na, east,\n"),
+              ElementsAre("Ana Ruiz", "Li Na"));
 }
 
 TEST(MemberListTest, LinesOfASecondTableNeedTheSameColumns) {
   const std::string text = "Name,Station\nAna,north\n\nStation,Name\nsouth,Li\n";
   EXPECT_THAT(GetAmbiguities(text, {.line_ranges = {"2", "5"}}),
               HasSubstr("line 4 may be the header"));
-  EXPECT_THAT(ReadCertainNames(text, {.line_ranges = {"2"}}), ElementsAre("Ana"));
-  EXPECT_THAT(ReadCertainNames(text, {.line_ranges = {"5"}}), ElementsAre("Li"));
+  EXPECT_THAT(ReadCertainNames(text, {.name_columns = {"Name"}, .line_ranges = {"2"}}),
+              ElementsAre("Ana"));
+  EXPECT_THAT(ReadCertainNames(text, {.name_columns = {"Name"}, .line_ranges = {"5"}}),
+              ElementsAre("Li"));
 }
 
 TEST(MemberListTest, TurkishCapitalsDoNotTellNamesApart) {

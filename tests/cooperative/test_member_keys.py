@@ -9,7 +9,7 @@ import stat
 import subprocess
 import urllib.request
 from base64 import b64decode
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import openai
 import pytest
@@ -48,9 +48,8 @@ def parse_keys(text):
 
 def import_names(cooperative, names, *arguments):
     text = "\n".join(["name", *names])
-    return parse_keys(
-        run_key_command(cooperative, "import", "/dev/stdin", *arguments, input_text=text)
-    )
+    command = ("import", "/dev/stdin", "--lines", "2-", *arguments)
+    return parse_keys(run_key_command(cooperative, *command, input_text=text))
 
 
 def run_at_terminal(cooperative, *arguments, answer):
@@ -234,16 +233,11 @@ def test_renewal_fails_for_a_station_whose_directory_is_missing(cooperative):
         run_command(get_binary_path(), "cooperative", "renew", "--cooperative", cooperative)
 
 
-def test_heading_of_two_words_in_a_single_column_gets_no_key(cooperative):
-    with suppress(LoadToolError):
-        import_names(cooperative, ["Upper Valley", "Ana Ruiz", "Lower Valley", "Eva Huber"])
-    assert "Valley" not in run_key_command(cooperative, "list")
-
-
-def test_heading_that_is_a_proper_name_gets_no_key(cooperative):
-    with suppress(LoadToolError):
-        import_names(cooperative, ["Santa Rosa", "Ana Ruiz", "San Pedro", "Eva Huber"])
-    assert "Santa Rosa" not in run_key_command(cooperative, "list")
+def test_heading_that_looks_like_a_name_gets_no_key(cooperative):
+    text = "name\nRicardo Palma\nAna Ruiz\nEva Huber\n"
+    with pytest.raises(LoadToolError, match=r"line 2 has only a name.*--lines"):
+        run_key_command(cooperative, "import", "/dev/stdin", input_text=text)
+    assert not parse_keys(run_key_command(cooperative, "export"))
 
 
 def test_revocation_finds_a_name_in_turkish_capitals(cooperative):
