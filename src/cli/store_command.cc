@@ -8,6 +8,9 @@ namespace {
 
 // The other two voters copy the store one after the other.
 constexpr auto kStoreRecoveryTimeout = std::chrono::minutes(5);
+// A voter counts as absent after 450 ms without a message, which an overloaded board can exceed.
+constexpr auto kVoterContactTimeout = std::chrono::seconds(15);
+constexpr auto kPollInterval = std::chrono::milliseconds(250);
 constexpr int kMaxAcceptanceAttemptCount = 3;
 
 Status WaitForStore(client::StationClient& client) {
@@ -24,14 +27,26 @@ Status WaitForStore(client::StationClient& client) {
                        kStoreRecoveryTimeout.count(),
                        status.IsOk() ? "see 'codedlm status'" : status.GetStatus().GetMessage());
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds(250));
+    std::this_thread::sleep_for(kPollInterval);
   }
+}
+
+Result<Json> RetryWhileUnavailable(const std::function<Result<Json>()>& fetch) {
+  const auto deadline = std::chrono::steady_clock::now() + kVoterContactTimeout;
+  Result<Json> reply = fetch();
+  while (reply.GetStatus().GetCode() == StatusCode::kUnavailable &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kPollInterval);
+    reply = fetch();
+  }
+  return reply;
 }
 
 // The call names the loss, so it cannot accept another one if it arrives late.
 Result<Json> SendAcceptance(client::StationClient& client, const std::filesystem::path& directory) {
   net::HttpRequest request{"POST", "/v1/store/accept-loss"};
-  const Result<Json> loss = client.FetchJson({.path = request.path + "/revision"});
+  const Result<Json> loss =
+      RetryWhileUnavailable([&] { return client.FetchJson({.path = request.path + "/revision"}); });
   // A coordinator of version 0.5.0 has neither that route nor the one for a copy of the spec.
   if (loss.GetStatus().GetCode() == StatusCode::kNotFound) return client.FetchJson(request);
   CODEDLM_RETURN_IF_ERROR(loss.GetStatus());
@@ -39,7 +54,7 @@ Result<Json> SendAcceptance(client::StationClient& client, const std::filesystem
     CODEDLM_RETURN_IF_ERROR(admin::DeliverLostKeyChange(station::StationDirectory(directory)));
   }
   request.headers["x-expected-revision"] = FormatJson(GetMember(*loss, "revision"));
-  return client.FetchJsonOnce(request);
+  return RetryWhileUnavailable([&] { return client.FetchJsonOnce(request); });
 }
 
 Status AcceptStoreLoss(client::StationClient& client, const std::filesystem::path& directory) {

@@ -13,11 +13,17 @@ from load_tool.station import get_binary_path
 @pytest.mark.parametrize("final_state", ["impaired", "other_model"])
 def test_command_ends_once_no_coordinator_is_recovering(final_state):
     pending_states = ["recovering", "recovering", final_state]
+    # A voter counts as absent after 450 ms without a message, so either call can get a 503.
+    refused_methods = {"GET", "POST"}
 
     class Handler(BaseHTTPRequestHandler):
         def send_json(self, document):
+            status = 503 if self.command in refused_methods else 200
+            refused_methods.discard(self.command)
+            if status == 503:
+                document = {"error": {"message": "only 2 of 3 voting coordinators are in contact"}}
             body = json.dumps(document).encode()
-            self.send_response(200)
+            self.send_response(status)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
             self.wfile.write(body)
