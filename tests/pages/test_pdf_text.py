@@ -342,6 +342,20 @@ def test_text_box_interrupts_no_sentence(chat_page):
         assert (before + after).split() == PROSE.split() * 8
 
 
+def test_start_of_a_justified_line_is_no_text_box(chat_page):
+    """A wide space sets the first words of the second line apart from the others."""
+    parts = [
+        (50, 700, "Spray the lower side of each leaf with a total"),
+        (50, 688, "of 2 L"),
+        (130, 688, "for each of the trees and repeat"),
+        (50, 676, "it after any heavy rain in the wet season"),
+    ]
+    operators = [f"1 0 0 1 {x} {y} Tm ({text}) Tj" for x, y, text in parts]
+    content = make_pdf([f"/F2 10 Tf {' '.join(operators)}".encode()])
+    [text] = read_with_page(chat_page, "a.pdf", content).pages
+    assert "text box" not in text and text.index("2 L") < text.index("trees"), text
+
+
 def test_tight_columns_without_space_glyphs_stay_apart(chat_page):
     """As in TeX, positions separate the words, and the gutter is as wide as two spaces."""
     columns = [["use 2 kg on the", "old and wet soil"], ["use 5 kg on all", "the new fields"]]
