@@ -31,5 +31,19 @@ A developer (a model) made 92 files with known values in python-docx, openpyxl, 
 The seven are four exponents that wrap after their sign, and three headers without borders and padding. Seeds start at 20,000. They guided the rule for wrapped numbers.
 
 - **Wrong guesses.** Any gap that three lines share was first taken for a column, which turned tables of contents into tables and made the end of a justified line a text box. A general pattern for currencies would also match the headings `NPK 15` and `FY 2024`, so they are a list.
-- **Limits.** A merged cell at the top or left of its span, or centered exactly on a centered column, looks like one cell beside empty ones, and arrives so. A text box of under three words stays a cell of its line. A tabbed value that wraps to the left margin joins its label. Word itself was not available. `tests/pages/test_estimated_layouts.py` has an expected failure for touching words, a left-aligned merged cell, a [color that looks like stripes](document-colors-dropped.md) and a [slight overflow](docx-clipped-text-served.md).
 - **Cost.** About 15% more time: 28 s instead of 24 s for four manuals of 940 pages, on one core of a loaded x86 server.
+
+## The third fix
+
+Four layouts had remained as expected failures in `tests/pages/test_estimated_layouts.py`, where they now pass.
+
+| Layout | Rule now |
+|---|---|
+| Touching words of two cells | A word of a table's row gets a mark where it continues in another text object of the same format, unless another row has text across that position |
+| A merged cell that is aligned like a single one | A phrase without a number beside an empty cell gets `[columns unclear]`, if the full rows have values in both columns |
+| A color that looks like stripes or a heading | [A legend keeps it](document-colors-dropped.md) |
+| A slight overflow in a DOCX file | [The reader wraps the text](docx-clipped-text-served.md) |
+
+- **Wrong guess.** Any phrase among values was first taken for a merged cell. `at most 9 kg` beside an empty cell then marked 21 of 250 generated tables, where the test allows 5.
+- **Cost.** Two new marks in the 300 generated tables and 45 manuals: one for two headings that did touch, and a needless one in `3rd`.
+- **Limits.** A merged number at the top or left of its span, without borders, prints exactly like one cell beside empty ones, and arrives so. A text box of under three words stays a cell of its line. A tabbed value that wraps to the left margin joins its label. Word itself was not available.

@@ -15,6 +15,20 @@ const MIN_LIGHT_SHADING = 170;
 // Of the cells in a color's rows. Other colors may cover the rest.
 const MIN_PATTERN_FRACTION = 0.7;
 const MIN_BODY_COLOR_FRACTION = 0.75;
+// The words for each hue in the page's languages: English, Spanish, Portuguese and French.
+const WORDS_BY_HUE = {
+  gray: "gr[ae]y|grise?s?|cinzas?|cinzent[oa]s?",
+  red: "red|roj[oa]s?|vermelh[oa]s?|rouges?",
+  orange: "oranges?|naranjas?|laranjas?",
+  yellow: "yellow|amarill[oa]s?|amarel[oa]s?|jaunes?",
+  green: "green|verdes?|verte?s?",
+  blue: "blue|azul(es)?|azuis|bleue?s?",
+  purple: "purple|morad[oa]s?|rox[oa]s?|violett?e?s?",
+};
+const SHADING_WORDS = "shaded|shading|highlighted|sombread[oa]s?|resaltad[oa]s?|destacad[oa]s?|grisée?s?|surlignée?s?";
+const COLORED_NOUNS = "rows?|lines?|cells?|text|type|background|filas?|líneas?|celdas?|texto|fondo|linhas?|células?|fundo|lignes?|cellules?|cases?|texte|fond";
+
+const getHue = (name) => name?.split(" ").at(-1);
 
 function findHueName(color, minChroma) {
   const [red, green, blue] = color;
@@ -37,6 +51,17 @@ export function getShadingName(color) {
 export function getHighlightName(color) {
   const name = getShadingName(color);
   return name === "light gray" ? undefined : name;
+}
+
+// Returns the hues to which `text` gives a meaning, as in "gray: banned", "red rows" or "in green". Such a color is
+// never decoration. A legend such as "shaded rows" names no hue, so the set then has "shaded".
+export function listLegendHues(text) {
+  const plainText = text.replace(/\[(in \w+: |shaded [\w ]+)/g, "");
+  const hasLegend = ([, words]) => {
+    const forms = [`(${words})(\\)? ?[:=]|\\s(${COLORED_NOUNS})(?!\\p{L}))`, `(in|en|em|${COLORED_NOUNS}|${SHADING_WORDS})\\s((are|is|light)\\s)?(${words})(?!\\p{L})`];
+    return new RegExp(`(?<!\\p{L})(${forms.join("|")})`, "iu").test(plainText);
+  };
+  return new Set(Object.entries({...WORDS_BY_HUE, shaded: SHADING_WORDS}).filter(hasLegend).map(([hue]) => hue));
 }
 
 // Returns the most frequent key of `elements`, of which each counts `getWeight(element)` times.
@@ -97,10 +122,10 @@ function isPattern(name, rows, isThemeColor) {
 }
 
 // Returns for each cell of `rows` its member `key`, or undefined if that is the color of a header, a subheading, a
-// total or a pattern.
-function selectCellColors(rows, key) {
+// total or a pattern. The last two keep a color that is in `legendHues`.
+function selectCellColors(rows, key, legendHues) {
+  const hasLegend = (name) => legendHues.has(getHue(name)) || (key === "shading" && legendHues.has("shaded"));
   const entries = rows.map((cells) => ({texts: cells.map(({text}) => text), colors: cells.map((cell) => cell[key])}));
-  const getHue = (name) => name?.split(" ").at(-1);
   const themeHues = new Set(["gray", ...rows[0].flatMap(({textColor, shading}) => [textColor, shading].filter(Boolean).map(getHue))]);
   let isInHeader = true;
   const isHeading = entries.map(({texts, colors}, index) => {
@@ -109,7 +134,7 @@ function selectCellColors(rows, key) {
     isInHeader &&= isHeader(texts) && (isColored ? continuesHeader : index === 0 && !colors.some(Boolean));
     const isUniform = colors[0] && colors.every((color, column) => color === colors[0] || (key === "textColor" && !texts[column]));
     const isSubheading = texts.every((text) => !text || text === texts[0]);
-    const isTotal = index === rows.length - 1 && themeHues.has(getHue(colors[0])) && entries.slice(1, -1).every((other) => other.colors.at(-1) !== colors[0]);
+    const isTotal = index === rows.length - 1 && !hasLegend(colors[0]) && themeHues.has(getHue(colors[0])) && entries.slice(1, -1).every((other) => other.colors.at(-1) !== colors[0]);
     return isInHeader || (isUniform && (isSubheading || isTotal));
   });
   const body = entries.map((entry, index) => ({...entry, followsBodyRow: index > 0 && !isHeading[index - 1]})).filter((_, index) => !isHeading[index]);
@@ -118,13 +143,13 @@ function selectCellColors(rows, key) {
   const hasHeadings = (column) => body.every(({colors}) => colors[column] === headingColor && (column === 0 || (colors[column - 1] !== headingColor && column + 1 < colors.length)));
   const headingColumns = hasHeadings(0) ? [...entries[0].colors.keys()].filter(hasHeadings) : [];
   for (const {colors} of body) for (const column of headingColumns) colors[column] = undefined;
-  const names = [...new Set(body.flatMap(({colors}) => colors))].filter((name) => name && !isPattern(name, body, themeHues.has(getHue(name))));
+  const names = [...new Set(body.flatMap(({colors}) => colors))].filter((name) => name && (hasLegend(name) || !isPattern(name, body, themeHues.has(getHue(name)))));
   return entries.map(({colors}, index) => colors.map((color) => (!isHeading[index] && names.includes(color) ? color : undefined)));
 }
 
 // Returns the texts of a table's `rows` with labels. A cell has a `text`, and may have a `textColor` and a `shading`.
-export function labelCells(rows) {
+export function labelCells(rows, legendHues) {
   if (rows.length === 0) return [];
-  const [textColors, shadings] = ["textColor", "shading"].map((key) => selectCellColors(rows, key));
+  const [textColors, shadings] = ["textColor", "shading"].map((key) => selectCellColors(rows, key, legendHues));
   return rows.map((cells, row) => cells.map(({text}, column) => labelColors(text, {textColor: textColors[row][column], shading: shadings[row][column]})));
 }

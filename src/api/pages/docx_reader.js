@@ -1,6 +1,7 @@
 // Extracts the text of a DOCX file as Word shows it with all changes accepted, and marks what it cannot read. The chat
 // page and `codedlm library add` both run it.
 
+import {listLegendHues} from "./document_colors.js";
 import {DocumentError, markUnreadable} from "./document_text.js";
 import {isBehindText} from "./docx_drawings.js";
 import {Numbering, formatNumber} from "./docx_numbering.js";
@@ -100,9 +101,9 @@ function findPageColor({document, marginsById}) {
   return hasBackdrop || background?.children.length > 0 ? "unknown" : (background?.attributes.color?.toUpperCase() ?? "FFFFFF");
 }
 
-function formatDocument(parts) {
-  const styleSheet = new StyleSheet(parts.styles, parts.document);
-  const context = {styleSheet, numbering: new Numbering(parts.numbering, styleSheet), notes: new NoteList(parts)};
+function formatDocument(parts, legendHues) {
+  const styleSheet = new StyleSheet(parts.styles, parts.document, legendHues);
+  const context = {styleSheet, legendHues, numbering: new Numbering(parts.numbering, styleSheet), notes: new NoteList(parts)};
   const background = findPageColor(parts);
   const sections = listSections(findChild(parts.document, "body"));
   const bodyReader = new StoryReader(context);
@@ -118,7 +119,10 @@ function formatDocument(parts) {
 
 export async function readDocx(bytes) {
   try {
-    return formatDocument(await readPackage(bytes));
+    const parts = await readPackage(bytes);
+    const text = formatDocument(parts, new Set());
+    const legendHues = listLegendHues(text);
+    return legendHues.size > 0 ? formatDocument(parts, legendHues) : text;
   } catch (error) {
     throw error instanceof DocumentError ? error : new DocumentError("damaged");
   }

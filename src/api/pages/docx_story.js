@@ -48,7 +48,7 @@ export class StoryReader {
   #isInMargin;
   #fields = new FieldStack();
 
-  // `context` has the file's `styleSheet`, `numbering` and `notes`.
+  // `context` has the file's `styleSheet`, `numbering`, `notes` and `legendHues`.
   constructor(context, isInMargin = false) {
     this.#context = context;
     this.#isInMargin = isInMargin;
@@ -57,7 +57,8 @@ export class StoryReader {
   // Returns the text of `elements`, which are painted over the color `background`. `box` is as for isCutOff.
   readText(elements, background, box) {
     const blocks = this.#readBlocks(elements, background);
-    const text = joinBlocks(blocks.map((block) => (block.hasBodyFont && !this.#isInMargin ? labelParagraph(block) : block))) + (isCutOff(blocks, box) ? ` ${markUnreadable("cut-off text")}` : "");
+    const needsLabel = ({hasBodyFont, textColor}) => (hasBodyFont || this.#context.legendHues.has(textColor)) && !this.#isInMargin;
+    const text = joinBlocks(blocks.map((block) => (needsLabel(block) ? labelParagraph(block) : block))) + (isCutOff(blocks, box) ? ` ${markUnreadable("cut-off text")}` : "");
     return this.#fields.isInInstruction() ? `${text}\n${markUnreadable("text in an unclosed field")}` : text;
   }
 
@@ -85,12 +86,13 @@ export class StoryReader {
   #readOtherBlock(element, background) {
     if (element.localName.startsWith("oMath")) return this.#readBlocks([{localName: "p", children: [element]}], background);
     if (element.localName !== "tbl") return [{text: markElement(element)}];
-    const {changesValues, hasShading} = this.#context.styleSheet.inspectTableStyle(element);
-    const blocks = readTable(element, (cell, row) => {
+    const {changesValues, hasShading, tableLists} = this.#context.styleSheet.inspectTableStyle(element);
+    const readCell = (cell, row) => {
       const shading = findProperty([findChild(cell, "tcPr"), findChild(row, "tblPrEx"), findChild(element, "tblPr")], "shd");
       const cellBlocks = this.#readBlocks(cell.children, getShadingColor(shading) ?? (hasShading ? "unknown" : background));
       return {blocks: cellBlocks, shading: getShadingName(parseShading(shading) ?? parseShading(findChild(cell, "p", "pPr", "shd")))};
-    });
+    };
+    const blocks = readTable(element, {readCell, tableLists, legendHues: this.#context.legendHues});
     return changesValues ? [...blocks, {text: markUnreadable("table style")}] : blocks;
   }
 

@@ -74,9 +74,11 @@ export class StyleSheet {
   #defaults;
   #bodyColor;
   #bodySize;
+  #legendHues;
 
   // Most of the text of the element `document` has the body's color and size.
-  constructor(root, document) {
+  constructor(root, document, legendHues) {
+    this.#legendHues = legendHues;
     this.#defaults = findChild(root, "docDefaults");
     for (const style of listChildren(root, "style")) {
       const {styleId, type = "paragraph", default: isDefault} = style.attributes;
@@ -105,10 +107,12 @@ export class StyleSheet {
     return {styles, propertyLists: owners.map((owner) => findChild(owner, "pPr"))};
   }
 
-  // A table's style is not applied to its cells. Returns whether it could change a value or a background.
+  // A table's style is not applied to its cells. Returns whether it could change a value or a background, and the
+  // `tableLists`, which are the properties of the table and its styles in descending precedence.
   inspectTableStyle(table) {
     const root = {children: this.listStyles(getValue(table, "tblPr", "tblStyle"), "table")};
     return {
+      tableLists: [table, ...root.children].map((owner) => findChild(owner, "tblPr")),
       changesValues: hasDescendant(root, changesValue),
       hasShading: hasDescendant(root, (element) => element.localName === "shd" && getShadingColor(element)),
     };
@@ -129,9 +133,10 @@ export class StyleSheet {
     const shading = highlight === "none" ? getShadingColor(findProperty(lists, "shd")) : (HIGHLIGHT_COLORS[highlight] ?? "unknown");
     const size = parseHalfPoints(getProperty("sz")) || DEFAULT_FONT_SIZE;
     const isUnderlined = (getProperty("u") ?? "none") !== "none";
-    // The colors of a paragraph's style are decoration, and so is that of a link.
+    // The colors of a paragraph's style are decoration unless a legend names them, and so is that of a link.
     const ownLists = [...directLists, ...characterLists];
-    const textColor = getTextColorName(parseColor(findProperty(ownLists, "color")?.attributes.val));
+    const color = getTextColorName(parseColor(getProperty("color")));
+    const textColor = findProperty(ownLists, "color") || this.#legendHues.has(color) ? color : undefined;
     return {
       textColor: textColor === this.#bodyColor || (isUnderlined && textColor === "blue") ? undefined : textColor,
       shading: getHighlightName(parseColor(HIGHLIGHT_COLORS[highlight]) ?? parseShading(findProperty(ownLists, "shd"))),

@@ -10,6 +10,7 @@ const MAX_COLUMN_COUNT = 1000;
 const MAX_CELL_COUNT = 5e6;
 const MAX_TABLE_LENGTH = 50e6;
 const TWIPS_PER_POINT = 20;
+const DEFAULT_CELL_MARGIN_TWIPS = 108;
 // A grid column that is at most this part of each of its cells only results from borders that are out of line.
 const MAX_SLIVER_FRACTION = 0.4;
 const KNOWN_CHILDREN = new Set(["tblPr", "tblGrid", "tr", "tblPrEx", "trPr", "tc"]);
@@ -42,13 +43,18 @@ function markCrossedCell(cell, blocks) {
   return isCrossed && blocks.some(({text}) => /\d/.test(text)) ? [...blocks, {text: markUnreadable("crossed-out cell")}] : blocks;
 }
 
-// Returns the cell's box for isCutOff, or undefined if its row grows with the text.
-function measureCell({element, start, end, isMerged}, row, offsets) {
+// Returns the cell's box for isCutOff, or undefined if its row grows with the text. `tableLists` are the properties
+// of the table and of its styles.
+function measureCell({element, start, end, isMerged}, row, offsets, tableLists) {
   const {val, hRule} = findChild(row, "trPr", "trHeight")?.attributes ?? {};
   const isTurned = !["lrTb", "tb"].includes(getValue(element, "tcPr", "textDirection") ?? "lrTb");
   if (hRule !== "exact" || isMerged || isTurned) return undefined;
   const {type, w} = findChild(element, "tcPr", "tcW")?.attributes ?? {};
-  return {width: Math.max(offsets[end] - offsets[start] || 0, type === "dxa" ? w : 0) / TWIPS_PER_POINT || Infinity, height: val / TWIPS_PER_POINT};
+  const width = Math.max(offsets[end] - offsets[start] || 0, type === "dxa" ? w : 0) || Infinity;
+  const marginLists = [findChild(element, "tcPr", "tcMar"), ...[findChild(row, "tblPrEx"), ...tableLists].map((list) => findChild(list, "tblCellMar"))];
+  const getMargin = (...names) => marginLists.flatMap((list) => names.map((name) => findChild(list, name))).find(Boolean)?.attributes.w;
+  const [left, right] = [getMargin("left", "start"), getMargin("right", "end")].map((margin) => margin ?? DEFAULT_CELL_MARGIN_TWIPS);
+  return {width: (width - left - right) / TWIPS_PER_POINT, height: (val - (getMargin("top") ?? 0)) / TWIPS_PER_POINT};
 }
 
 export function labelParagraph(block) {
@@ -56,15 +62,15 @@ export function labelParagraph(block) {
 }
 
 // Returns the cell's `blocks` and its `colors` for labelCells.
-function readCellContent(cell, row, offsets, readCell) {
+function readCellContent(cell, row, offsets, {readCell, tableLists}) {
   const {blocks, shading} = readCell(cell.element, row);
   const textColor = findCommonColor(blocks);
-  const marks = isCutOff(blocks, measureCell(cell, row, offsets)) ? [{text: markUnreadable("cut-off text")}] : [];
+  const marks = isCutOff(blocks, measureCell(cell, row, offsets, tableLists)) ? [{text: markUnreadable("cut-off text")}] : [];
   return {blocks: markCrossedCell(cell.element, [...(textColor ? blocks : blocks.map(labelParagraph)), ...marks]), colors: {textColor, shading}};
 }
 
 // Sets the `blocks` and `colors` of each cell. A merged cell shows those of its first row, unless that row is deleted.
-function readRows(table, offsets, readCell) {
+function readRows(table, offsets, context) {
   let cellsAbove = new Map();
   return listChildren(table, "tr").flatMap((row) => {
     const cells = locateCells(row).filter(({element}) => !findChild(element, "tcPr", "cellDel"));
@@ -76,7 +82,7 @@ function readRows(table, offsets, readCell) {
       const isContinuation = continuesMerge(cell.element, "vMerge") || findChild(cell.element, "tcPr", "cellMerge")?.attributes.vMerge === "cont";
       const above = isContinuation && cellsAbove.get(cell.start);
       cell.isMerged = Boolean(findChild(cell.element, "tcPr", "vMerge") ?? findChild(cell.element, "tcPr", "cellMerge"));
-      Object.assign(cell, above ? {blocks: above.blocks, colors: above.colors} : readCellContent(cell, row, offsets, readCell));
+      Object.assign(cell, above ? {blocks: above.blocks, colors: above.colors} : readCellContent(cell, row, offsets, context));
       cell.isUnclear = Boolean(above) && (above.end !== cell.end || !above.isMerged);
     }
     cellsAbove = new Map(cells.map((cell) => [cell.start, cell]));
@@ -155,7 +161,7 @@ function straddlesHeader(indexes, headerIndexes, texts) {
   });
 }
 
-function formatGrid(rows, columns, offsets) {
+function formatGrid(rows, columns, offsets, legendHues) {
   // The second row may subdivide the merged cells of the first.
   const headers = rows.slice(0, rows[1]?.length > rows[0].length ? 2 : 1).map((cells) => assignColumns(cells, columns));
   let length = 0;
@@ -168,18 +174,19 @@ function formatGrid(rows, columns, offsets) {
     const isUnclear = cells.some((cell) => cell.isUnclear) || hasOversizedCell(cells, offsets) || headers.some((header) => straddlesHeader(indexes, header, texts));
     return {cells: values.map((text, column) => ({...cells[indexes[column]]?.colors, text})), isUnclear};
   });
-  const lines = labelCells(gridRows.map(({cells}) => cells)).map((texts, index) => texts.join(" | ") + (gridRows[index].isUnclear ? ` ${COLUMNS_UNCLEAR}` : ""));
+  const lines = labelCells(gridRows.map(({cells}) => cells), legendHues).map((texts, index) => texts.join(" | ") + (gridRows[index].isUnclear ? ` ${COLUMNS_UNCLEAR}` : ""));
   return {text: lines.join("\n"), isTable: true};
 }
 
-// Returns the table's blocks. `readCell(cell, row)` returns a cell's `blocks` and `shading`. Rows of one cell above the header are titles.
-export function readTable(table, readCell) {
+// Returns the table's blocks. Rows of one cell above the header are titles. `context` has the `tableLists` for measureCell,
+// the `legendHues` for labelCells, and `readCell(cell, row)`, which returns a cell's `blocks` and `shading`.
+export function readTable(table, context) {
   const offsets = listGridOffsets(table);
-  const rows = readRows(table, offsets, readCell);
+  const rows = readRows(table, offsets, context);
   const columns = selectColumns(rows, offsets);
   const headerIndex = rows.findIndex((cells) => columns.length > 1 && assignColumns(cells, columns).some((index) => index !== 0));
   const blocks = rows.slice(0, headerIndex < 0 ? rows.length : headerIndex).flatMap(([cell]) => cell.blocks);
-  if (headerIndex >= 0) blocks.push(formatGrid(rows.slice(headerIndex), columns, offsets));
+  if (headerIndex >= 0) blocks.push(formatGrid(rows.slice(headerIndex), columns, offsets, context.legendHues));
   const children = [table, ...listChildren(table, "tr")].flatMap((element) => element.children);
   if (children.some(({localName}) => !KNOWN_CHILDREN.has(localName))) blocks.push({text: markUnreadable("part of a table")});
   return blocks;

@@ -182,7 +182,7 @@ export function listRuns(chunk) {
     const script = findScript(glyph, previousRun, reference);
     const growsWithinNumber = !script && previousRun?.glyphSize < MAX_SCRIPT_SIZE_RATIO * glyph.size && !previousRun.script && separatesDigits(previousRun, glyph);
     if (growsWithinNumber) runs.push({text: "; ", isStruck: glyph.isStruck});
-    if (glyph.mayStartCell) runs.push({text: markUnreadable("digits that may be in two cells")});
+    if (glyph.cellDoubt) runs.push({text: markUnreadable(`${glyph.cellDoubt} that may be in two cells`)});
     runs.push({text: glyph.text, script, isStruck: glyph.isStruck, textColor: glyph.textColor, shading: glyph.shading, glyphSize: glyph.size, glyph});
   });
   return runs;

@@ -158,6 +158,17 @@ function maySpanColumns(row, rows, columns) {
   });
 }
 
+// It may also be aligned like a single cell. Returns whether `row` has one phrase without a number in place of several values, in a table
+// whose other rows have a value in each of those columns.
+function mayReplaceValues(row, rows, columns) {
+  const getText = ({cells}, column) => listOverlapping(column, cells)[0]?.fragments.map(({text}) => text).join(" ") ?? "";
+  const otherRows = rows.slice(1).filter(({cells}) => cells.length > row.cells.length);
+  const valueColumns = columns.slice(1).filter((column) => otherRows.every((other) => isValue({text: getText(other, column)})));
+  const texts = valueColumns.map((column) => getText(row, column));
+  const isPhrase = (text) => /\p{L}{2}/u.test(text) && !/\d/.test(text);
+  return row !== rows[0] && otherRows.length > 0 && texts.some((text, index) => isPhrase(text) && (texts[index - 1] === "" || texts[index + 1] === ""));
+}
+
 // It is also centered on all its rows. Returns whether a cell of `row` lies between the baselines of two rows, which
 // have no other text in its column.
 function maySpanRows(row, rows) {
@@ -183,7 +194,7 @@ function formatRow(row, rows, columns, fillIndex) {
   return {
     texts: cellIndexes.map((index) => texts[index] ?? ""),
     colors: cellIndexes.map((index, column) => colors[index] ?? {shading: findShading({...columns[column], top, bottom}, fillIndex)}),
-    mark: maySpanColumns(row, rows, columns) ? COLUMNS_UNCLEAR : mark,
+    mark: maySpanColumns(row, rows, columns) || mayReplaceValues(row, rows, columns) ? COLUMNS_UNCLEAR : mark,
   };
 }
 
@@ -205,11 +216,13 @@ function continueTable(rows, fillIndex, previous) {
   return {...table, rows: table.rows.map((row) => ({...row, mark: COLUMNS_UNCLEAR}))};
 }
 
-// The color of a whole line in another font than the body's is that of a heading or a caption.
+// The color of a whole line in another font than the body's is that of a heading or a caption, so it gets no label yet.
+// Returns the line's `text` and that `headingColor`.
 function formatLine({cells}) {
   const {texts} = formatCells(cells.map(({fragments}) => fragments));
   const findColor = ({fragments}) => (fragments[0].glyphs.some(({hasBodyFont}) => hasBodyFont) ? findCommonColor(fragments) : undefined);
-  return texts.map((text, index) => labelColors(text, {textColor: findColor(cells[index])})).join(" | ");
+  const headingColor = cells.length === 1 && !findColor(cells[0]) ? findCommonColor(cells[0].fragments) : undefined;
+  return {text: texts.map((text, index) => labelColors(text, {textColor: findColor(cells[index])})).join(" | "), headingColor};
 }
 
 // Returns a block for each table and for each other row, with its `top`. Such a row's block has its `text`.
@@ -223,7 +236,7 @@ export function listBlocks(rows, fillIndex, context) {
   }
   return groups.flatMap(({rows: groupRows, isTable}) => (isTable ? splitTables(groupRows) : [groupRows]).map((tableRows) => {
     const top = tableRows[0].lines[0].baseline;
-    if (!isTable) return {top, text: formatLine(tableRows[0])};
+    if (!isTable) return {top, ...formatLine(tableRows[0])};
     const table = {...continueTable(tableRows, fillIndex, context.table), top};
     if (table.sourceRows.length > 1) context.table = table;
     return table;

@@ -1,6 +1,6 @@
 // Turns what a page shows into its text: lines, and tables with " | " between the cells of a row.
 
-import {labelCells} from "./document_colors.js";
+import {labelCells, labelColors} from "./document_colors.js";
 import {isHeader, removeNumbers} from "./document_text.js";
 import {createChunk, formatChunk, labelFootnotes, listChunks} from "./pdf_chunks.js";
 import {listBlocks} from "./pdf_columns.js";
@@ -102,14 +102,18 @@ export function layOutPage(glyphs, graphics, labels, context) {
   return [main, ...turnedFrames.filter((_, index) => !headings[index])].flatMap((frame) => layOutFrame(frame, frame === main ? context : {}));
 }
 
-function formatTable({rows}) {
+function formatTable({rows}, legendHues) {
   const cells = rows.map(({texts, colors}) => texts.map((text, index) => ({...colors[index], text: text.replaceAll("|", "¦")})));
-  return labelCells(cells).map((texts, index) => texts.join(" | ") + (rows[index].mark ? ` ${rows[index].mark}` : "")).join("\n");
+  return labelCells(cells, legendHues).map((texts, index) => texts.join(" | ") + (rows[index].mark ? ` ${rows[index].mark}` : "")).join("\n");
+}
+
+function formatBlock(block, legendHues) {
+  if (block.rows) return formatTable(block, legendHues);
+  return labelColors(block.text, {textColor: legendHues.has(block.headingColor) && block.headingColor});
 }
 
 const isTable = (block) => block.rows?.length > 1;
-const formatBlock = (block) => block.text ?? formatTable(block);
-const removeDigits = (block) => formatBlock(block).replace(/\d+/g, "");
+const removeDigits = (block) => formatBlock(block, new Set()).replace(/\d+/g, "");
 
 const isSubheading = ({texts}) => texts.slice(1).every((text) => !text || text === texts[0]);
 const listValueTexts = (rows) => rows.flatMap(({texts}) => texts.slice(1));
@@ -132,7 +136,7 @@ function listCurrentHeadings({rows}, nextRows) {
 }
 
 // A table that continues from the previous page, with only a running head before it, gets its headings again.
-function repeatHeader(blocks, previousBlocks) {
+export function repeatHeader(blocks, previousBlocks) {
   const previous = previousBlocks.slice(-3).findLast(({rows}) => rows?.length > 1);
   const runningTexts = new Set(previousBlocks.filter((block) => !isTable(block)).map(removeDigits));
   const table = blocks.find((block) => isTable(block) || !runningTexts.has(removeDigits(block)));
@@ -142,7 +146,6 @@ function repeatHeader(blocks, previousBlocks) {
 }
 
 // Returns the text of `blocks`. An empty line separates two tables, so the first row of each is its header.
-export function formatBlocks(blocks, previousBlocks) {
-  repeatHeader(blocks, previousBlocks);
-  return blocks.map((block, index) => (block.rows && blocks[index - 1]?.rows ? "\n" : "") + formatBlock(block)).join("\n");
+export function formatBlocks(blocks, legendHues) {
+  return blocks.map((block, index) => (block.rows && blocks[index - 1]?.rows ? "\n" : "") + formatBlock(block, legendHues)).join("\n");
 }

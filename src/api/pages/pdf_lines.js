@@ -112,8 +112,12 @@ function splitTouchingCells(lines) {
       const edgeCount = countColumnEdges(lines, lineIndex, glyph.left);
       // Without an edge, a change of the format explains a new text object, and so does a program that starts one for each glyph.
       const isUnexplained = before.fontName === glyph.fontName && String(before.color) === String(glyph.color) && junctions.length === 1 && chunks.length > 1;
-      glyph.mayStartCell = (edgeCount === 1 || (edgeCount === 0 && isUnexplained)) && separatesDigits(before, glyph);
-      return edgeCount === 2;
+      // An edit also splits a word of prose, so only a table's row is suspected.
+      const isRow = chunk.glyphs.length < MIN_PROSE_LINE_LENGTH && ![BULLET, LIST_MARKER].some((pattern) => pattern.test(joinGlyphs(chunks[0])));
+      if (edgeCount === 2 || edgeCount === undefined) return edgeCount === 2;
+      if (separatesDigits(before, glyph)) glyph.cellDoubt = (edgeCount === 1 || isUnexplained) && "digits";
+      else glyph.cellDoubt = isUnexplained && isRow && /^[\p{L}\d]+$/u.test(before.text + glyph.text) && "words";
+      return false;
     });
     return indexes.length > 0 ? splitChunk(chunk, indexes) : [chunk];
   }));

@@ -1,11 +1,12 @@
 // Extracts the text that a PDF's pages show, for the chat page and for `codedlm library add`. PDF.js must be loaded.
 
+import {listLegendHues} from "./document_colors.js";
 import {DocumentError, markUnreadable} from "./document_text.js";
 import {applyAnnotations, removeDecorations} from "./pdf_annotations.js";
 import {applyColors} from "./pdf_colors.js";
 import {installPdfHooks, parserState} from "./pdf_hooks.js";
 import {interpretPage} from "./pdf_interpreter.js";
-import {formatBlocks, layOutPage} from "./pdf_layout.js";
+import {formatBlocks, layOutPage, repeatHeader} from "./pdf_layout.js";
 import {applyStrikes, applyUnderlinedSigns, listPictures, selectShownGlyphs} from "./pdf_visibility.js";
 
 // Less text than this beside an image is a scanner's stamp or a page number.
@@ -40,7 +41,7 @@ async function readPage(page, layers, context) {
 
 async function readPages(pdf, maxTextLength) {
   const layers = await pdf.getOptionalContentConfig();
-  const texts = [];
+  const [texts, blockLists] = [[], []];
   let [previousBlocks, textLength] = [[], 0];
   for (let pageNumber = 1; pageNumber <= pdf.numPages; ++pageNumber) {
     parserState.isDamaged = false;
@@ -49,11 +50,15 @@ async function readPages(pdf, maxTextLength) {
     const page = await pdf.getPage(pageNumber).catch(() => null);
     const blocks = page && (await readPage(page, layers, context).catch(() => null));
     page?.cleanup();
-    texts.push(blocks && formatBlocks(blocks, previousBlocks));
+    if (blocks) repeatHeader(blocks, previousBlocks);
+    texts.push(blocks && formatBlocks(blocks, new Set()));
+    // A legend may be on any page. The copies do not keep the page's glyphs in memory.
+    blockLists.push(blocks?.map(({text, headingColor, rows}) => ({text, headingColor, rows})));
     previousBlocks = blocks ?? [];
     if ((textLength += texts.at(-1)?.length ?? 0) > maxTextLength) throw new DocumentError("tooLong");
   }
-  return texts;
+  const legendHues = listLegendHues(texts.join("\n"));
+  return legendHues.size > 0 ? blockLists.map((blocks) => (blocks ? formatBlocks(blocks, legendHues) : null)) : texts;
 }
 
 async function readDocument(bytes, maxTextLength) {
