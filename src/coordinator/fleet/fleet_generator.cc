@@ -16,6 +16,8 @@ using std::chrono::seconds;
 
 constexpr Duration kOfferInterval = std::chrono::milliseconds(500);
 constexpr Duration kPeerTimeout = seconds(3);
+// Replaces kPeerTimeout until an announced frame has arrived, which delays the offers behind it.
+constexpr Duration kLargeFrameTimeout = seconds(60);
 // A shorter pause of the engine moves no job, because a move recomputes the job's cache.
 constexpr Duration kPauseDelay = seconds(1);
 // For this long, a paused engine keeps the jobs that have a standby, which needs no recomputation.
@@ -32,6 +34,7 @@ constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
 // A delegated job without a token for this long, plus a slow prefill of its tokens, is recalled.
 constexpr Duration kProgressTimeout = seconds(60);
 constexpr int kMaxMovesPerTick = 8;
+constexpr size_t kMinLargeFrameBytes = 8 << 10;  // Takes 2 s at 32 kbit/s.
 // Three coordinators keep fewer jobs local by default, so an equally fast idle peer would get one.
 constexpr uint64_t kMinBusyStationJobCount = 3 * station::kDefaultMinLocalJobCount + 1;
 constexpr uint32_t kMaxCountedSlotCount = 1024;  // Of one peer, so that their sum cannot overflow.
@@ -134,7 +137,8 @@ PeerStationState FleetGenerator::GetPeerState(uint32_t peer_index) const {
   }
   if (!peer.offer->is_ready()) return PeerStationState::kPaused;
   const bool has_room = CountOwnJobs(peer_index) < peer.offer->job_limit() &&
-                        CountFreePeerBlocks(peer_index) > 0 && loop_.GetTime() >= peer.retry_time;
+                        CountFreePeerBlocks(peer_index) > 0 &&
+                        loop_.GetTime() >= peer.backoff.end_time;
   return has_room ? PeerStationState::kReady : PeerStationState::kBusy;
 }
 
@@ -296,6 +300,12 @@ void FleetGenerator::RecallStalledJobs() {
   for (const auto& [peer_index, job_id] : stalled_jobs) HandleReturnedJob(peer_index, job_id);
 }
 
+bool FleetGenerator::HasPeerTimedOut(uint32_t peer_index) const {
+  const Peer& peer = peers_[peer_index];
+  const Duration timeout = peer.has_announced_large_frame ? kLargeFrameTimeout : kPeerTimeout;
+  return peer.offer && loop_.GetTime() - peer.heard_time > timeout;
+}
+
 void FleetGenerator::RunTick() {
   is_impaired_ = impairment_check_ && impairment_check_();
   if (!is_impaired_) unimpaired_time_ = loop_.GetTime();
@@ -303,8 +313,7 @@ void FleetGenerator::RunTick() {
   RecallStalledJobs();
   bool has_busy_peer = false;
   for (uint32_t index = 0; index < peers_.size(); ++index) {
-    if (peers_[index].offer && loop_.GetTime() - peers_[index].heard_time > kPeerTimeout)
-      DropPeer(index);
+    if (HasPeerTimedOut(index)) DropPeer(index);
     SendOffer(index);
     if (HasEnginePaused() || loop_.GetTime() - unimpaired_time_ > kImpairmentDelay)
       host_.ReturnJobs(index);
@@ -312,7 +321,7 @@ void FleetGenerator::RunTick() {
   }
   if (has_busy_peer && station_load_.job_count == 0) pass_meter_.RecordAvoidance(kOfferInterval);
   for (int count = 0; count < kMaxMovesPerTick; ++count) {
-    if (!IsEngineReady() || !MoveDelayedJob()) break;
+    if (!(IsEngineReady() || HasEnginePaused()) || !MoveDelayedJob()) break;
   }
 }
 
@@ -362,6 +371,11 @@ void FleetGenerator::SendOffer(uint32_t peer_index) {
 }
 
 void FleetGenerator::SendMessage(uint32_t peer_index, const proto::FleetMessage& message) {
+  if (message.ByteSizeLong() >= kMinLargeFrameBytes) {
+    proto::FleetMessage announcement;
+    announcement.set_precedes_large_frame(true);
+    transport_.SendFrame(peer_index, {.header = announcement.SerializeAsString()});
+  }
   transport_.SendFrame(peer_index, {.header = message.SerializeAsString()});
 }
 
@@ -428,7 +442,7 @@ void FleetGenerator::HandleTokens(uint32_t peer_index, const proto::FleetTokens&
       HandleReturnedJob(peer_index, entry.job_id());
       continue;
     }
-    peers_[peer_index].retry_delay = {};
+    peers_[peer_index].backoff.delay = peers_[peer_index].background_backoff.delay = {};
     token->station_name = options_.peer_names[peer_index];
     tokens.push_back(*std::move(token));
   }
@@ -439,9 +453,11 @@ void FleetGenerator::HandleReturnedJob(uint32_t peer_index, uint64_t job_id) {
   const OwnJob* own = FindDelegatedJob(peer_index, job_id);
   if (own == nullptr) return;
   Peer& peer = peers_[peer_index];
-  if (loop_.GetTime() >= peer.retry_time) {
-    peer.retry_delay = IncreaseBackoff(peer.retry_delay, kMinRetryDelay, kMaxRetryDelay);
-    peer.retry_time = loop_.GetTime() + peer.retry_delay;
+  // A peer whose own background jobs fill its memory still has room for a foreground job.
+  RetryBackoff& backoff = own->job.is_background ? peer.background_backoff : peer.backoff;
+  if (loop_.GetTime() >= backoff.end_time) {
+    backoff.delay = IncreaseBackoff(backoff.delay, kMinRetryDelay, kMaxRetryDelay);
+    backoff.end_time = loop_.GetTime() + backoff.delay;
   }
   if (own->prefill_token_count > 0) peer.prompts.RemovePrompt(job_id);
   std::vector<OwnJob> jobs = {*own};
@@ -457,6 +473,7 @@ void FleetGenerator::OnFrame(uint32_t peer_index, Frame frame) {
       !message.ParseFromString(frame.header))
     return;
   peers_[peer_index].heard_time = loop_.GetTime();
+  peers_[peer_index].has_announced_large_frame = message.precedes_large_frame();
   switch (message.body_case()) {
     case proto::FleetMessage::kOffer:
       return HandleOffer(peer_index, message.offer());
@@ -472,6 +489,7 @@ void FleetGenerator::OnFrame(uint32_t peer_index, Frame frame) {
       return HandleTokens(peer_index, message.tokens());
     case proto::FleetMessage::kReturnedJobId:
       return HandleReturnedJob(peer_index, message.returned_job_id());
+    case proto::FleetMessage::kPrecedesLargeFrame:
     case proto::FleetMessage::BODY_NOT_SET:
       return;
   }

@@ -94,12 +94,17 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
     // The peers that were lost with it since then. Each counts as a crash until it is heard again.
     std::vector<PeerProcess> lost_peers;
   };
+  struct RetryBackoff {
+    TimePoint end_time;
+    Duration delay{};
+  };
   struct Peer {
     std::optional<proto::FleetOffer> offer;  // nullopt while unreachable.
     TimePoint contact_time;                  // Since when it is reachable.
     TimePoint heard_time;
-    TimePoint retry_time;  // It gets no job before this.
-    Duration retry_delay{};
+    bool has_announced_large_frame = false;  // In its last message.
+    RetryBackoff backoff;                    // It gets no job before the end.
+    RetryBackoff background_backoff;         // Likewise for background jobs.
     PromptHistory prompts;
   };
   // The engine, and the peers that can generate. A target that takes no job has no free_job_count.
@@ -169,6 +174,7 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   // Returns false, and changes nothing, unless `token` is the job's next one.
   bool AppendToken(OwnJob& own, const GeneratedToken& token);
   void ReturnExcessHostedJobs();
+  bool HasPeerTimedOut(uint32_t peer_index) const;
   void DropPeer(uint32_t peer_index);
 
   void RunTick();

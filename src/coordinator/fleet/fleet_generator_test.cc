@@ -546,6 +546,73 @@ TEST_F(FleetGeneratorTest, OwnJobThatWaitsForMemoryDisplacesTheNewestHostedJob) 
   ExpectFullAnswers(0);
 }
 
+TEST_F(FleetGeneratorTest, FullHostReturnsABackgroundJobBeforeANewerForegroundJob) {
+  for (const uint32_t index : {2, 3}) KillStation(index);
+  FakeGenerator& engine = stations_[1]->engine;
+  engine.status.block_limit = 2 * CountReservedBlocks(1001);
+  PauseEngine(0);
+  scheduler_.RunFor(seconds(2));
+  for (const bool is_background : {true, false}) {
+    starts_background_jobs_ = is_background;
+    StartJobs(0, 1);
+  }
+  engine.status.waiting_job_count = 1;
+  StartJobs(1, 1);
+  EXPECT_THAT(GetStatus(0).delegated_request_ids, ElementsAre("2"));
+}
+
+TEST_F(FleetGeneratorTest, ReturnedBackgroundJobsDelayNoForegroundJob) {
+  for (const uint32_t index : {2, 3}) KillStation(index);
+  FakeGenerator& engine = stations_[1]->engine;
+  engine.status.block_limit = CountReservedBlocks(1001);
+  engine.is_prefilling = true;
+  starts_background_jobs_ = true;
+  StartJobs(1, 1);  // Fills the memory of station 1.
+  PauseEngine(0);
+  scheduler_.RunFor(seconds(2));
+  StartJobs(0, 1);
+  for (int step = 0; step < 3000; ++step) {
+    engine.status.waiting_job_count = engine.jobs.size() - 1;
+    scheduler_.RunFor(milliseconds(100));
+  }
+  EXPECT_THAT(engine.started_ids.size(), ::testing::AllOf(::testing::Gt(5), ::testing::Lt(12)));
+  starts_background_jobs_ = false;
+  StartJobs(0, 1);
+  scheduler_.RunFor(seconds(1));
+  EXPECT_THAT(GetStatus(0).delegated_request_ids, ElementsAre("3"));
+}
+
+TEST_F(FleetGeneratorTest, PausedStationMovesABackgroundJobFromAPeerWithForegroundWork) {
+  KillStation(3);
+  PauseEngine(0);
+  scheduler_.RunFor(seconds(2));
+  starts_background_jobs_ = true;
+  StartJobs(0, 1, 3000);
+  ASSERT_THAT(CountEngineJobs(), ElementsAre(0, 1, 0, 0));
+  stations_[1]->engine.status.is_background_paused = true;
+  scheduler_.RunFor(seconds(7));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(0, 0, 1, 0));
+  ExpectFullAnswers(0);
+}
+
+TEST_F(FleetGeneratorTest, HostKeepsItsJobsWhileALargeJobArrivesOnASlowLink) {
+  for (const uint32_t index : {2, 3}) KillStation(index);
+  PauseEngine(0);
+  scheduler_.RunFor(seconds(2));
+  StartJobs(0, 1, 3000);
+  network_.SetOptions({.header_byte_delay = std::chrono::microseconds(32)});  // 250 kbit/s.
+  InferenceJob job{"large", {1}, 1, {.max_token_count = 3000, .top_logprob_count = 0}};
+  job.parameters.answer_format = "{}" + std::string(128 << 10, ' ');
+  stations_[0]->fleet.StartJob(job);
+  scheduler_.RunFor(seconds(6));
+  EXPECT_THAT(CountEngineJobs(), ElementsAre(0, 2, 0, 0));
+  EXPECT_EQ(stations_[1]->engine.started_ids.size(), 2);
+
+  loops_[0].PauseTasks();
+  scheduler_.RunFor(seconds(4));
+  EXPECT_EQ(CountEngineJobs()[1], 0);
+}
+
 TEST_F(FleetGeneratorTest, ImpairedCoordinatorReturnsItsHostedJobsAndTakesNoOthers) {
   StartJobs(0, 3);
   ASSERT_THAT(CountEngineJobs(), ElementsAre(2, 1, 0, 0));

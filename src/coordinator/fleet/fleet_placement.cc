@@ -72,7 +72,9 @@ PlacementTarget FleetGenerator::DescribeTarget(std::optional<uint32_t> peer_inde
           .job_count = CountStationJobs(peer_index),
           .station_name = options_.peer_names[*peer_index],
           .shared_prefix_names = {offer.shared_prefix_names().begin(),
-                                  offer.shared_prefix_names().end()}};
+                                  offer.shared_prefix_names().end()},
+          .accepts_background_jobs =
+              loop_.GetTime() >= peers_[*peer_index].background_backoff.end_time};
 }
 
 FleetGenerator::Targets FleetGenerator::ListTargets() const {
@@ -100,7 +102,8 @@ std::optional<uint32_t> FleetGenerator::FindAdoptingPeer(const OwnJob& own) cons
   if (name == options_.peer_names.end() || options_.keep_prompts_local || !own.MayRunAtPeer())
     return std::nullopt;
   const uint32_t index = name - options_.peer_names.begin();
-  if (GetPeerState(index) < PeerStationState::kBusy || loop_.GetTime() < peers_[index].retry_time)
+  if (GetPeerState(index) < PeerStationState::kBusy ||
+      loop_.GetTime() < peers_[index].backoff.end_time)
     return std::nullopt;
   return index;
 }
@@ -223,7 +226,8 @@ void FleetGenerator::PreemptJobsAtPeers() {
   }
   std::ranges::stable_sort(jobs, {}, [](const OwnJob* own) { return own->job.submission_order; });
   for (uint32_t index = 0; index < peers_.size() && !jobs.empty(); ++index) {
-    if (GetPeerState(index) < PeerStationState::kBusy || loop_.GetTime() < peers_[index].retry_time)
+    if (GetPeerState(index) < PeerStationState::kBusy ||
+        loop_.GetTime() < peers_[index].backoff.end_time)
       continue;
     const proto::FleetOffer& offer = *peers_[index].offer;
     PlacementTarget target = DescribeTarget(index);
@@ -249,8 +253,9 @@ bool FleetGenerator::IsStable(std::optional<uint32_t> peer_index) const {
 
 bool FleetGenerator::MayMove(const OwnJob& own) const {
   const uint32_t job_count = own.job.is_background ? CountEngineJobs() : CountForegroundJobs();
+  // MoveJobsFromEngine moves the jobs of a paused engine, in their order.
   return own.MayRunAtPeer() && loop_.GetTime() - own.placement_time >= kMinPlacementAge &&
-         (own.peer_index || job_count > options_.min_local_job_count);
+         (own.peer_index || (IsEngineReady() && job_count > options_.min_local_job_count));
 }
 
 bool FleetGenerator::MoveDelayedJob() {

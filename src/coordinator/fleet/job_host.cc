@@ -119,8 +119,9 @@ void JobHost::ReturnJobs(uint32_t peer_index) {
 }
 
 void JobHost::ReturnNewestJob() {
-  ReturnJob(std::ranges::max_element(jobs_, {},
-                                     [](const auto& entry) { return entry.second.start_index; }));
+  ReturnJob(std::ranges::max_element(jobs_, {}, [](const auto& entry) {
+    return std::pair(entry.second.is_background, entry.second.start_index);
+  }));
 }
 
 void JobHost::ReturnNewestPreemptibleJob(uint32_t peer_index) {

@@ -39,9 +39,9 @@ class JobHost {
   void StopJob(uint32_t peer_index, uint64_t job_id);
   // Stops the peer's jobs, and tells it so.
   void ReturnJobs(uint32_t peer_index);
-  // Returns the job that started last to its peer. There must be one.
+  // Returns the newest background job to its peer, or else the newest job. There must be one.
   void ReturnNewestJob();
-  // Likewise among the jobs that MeasurePreemptibleLoad(peer_index) counts.
+  // Returns the newest of the jobs that MeasurePreemptibleLoad(peer_index) counts.
   void ReturnNewestPreemptibleJob(uint32_t peer_index);
   // Sends the tokens of hosted jobs to their home stations, and ignores the others.
   void ForwardTokens(const std::vector<GeneratedToken>& tokens);

@@ -199,7 +199,8 @@ void SharedPrefixes::AddPrompt(const BlockNamer& namer, std::span<const TokenId>
 
 bool PlacementTarget::CanRun(const InferenceJob& job) const {
   return free_job_count > 0 && !Pauses(job) && CountJobBlocks(job) <= free_block_count &&
-         job.GetMaxTotalTokenCount() <= max_total_token_count;
+         job.GetMaxTotalTokenCount() <= max_total_token_count &&
+         (accepts_background_jobs || !job.is_background);
 }
 
 double PlacementTarget::EstimateTime(uint64_t token_count, uint32_t answer_token_count) const {

@@ -60,6 +60,7 @@ struct PlacementTarget {
   std::string station_name;
   std::vector<uint64_t> shared_prefix_names;  // Of its SharedPrefixes.
   bool is_background_paused = false;
+  bool accepts_background_jobs = true;
 };
 
 // Returns an index into `targets` for each job, or nullopt if none has room for it. Approximately

@@ -201,6 +201,7 @@ void SimulatedNetwork::Connection::SendSegment(size_t receiver, std::optional<Fr
   if (side.endpoint == nullptr) return;
   Scheduler& scheduler = network_.scheduler_;
   Duration delay = scheduler.DrawDuration(network_.options_.delay);
+  if (frame) delay += network_.options_.header_byte_delay * frame->header.size();
   for (const Side& end : sides_) delay += network_.port_delays_[end.node];
   if (scheduler.GetRandom().DrawFraction() < network_.options_.loss_fraction) {
     delay += scheduler.DrawDuration(network_.options_.retransmission_delay);

@@ -15,6 +15,8 @@ namespace codedlm::testing {
 struct NetworkOptions {
   // One-way delay of each frame. Frames of one connection stay in order.
   DurationRange delay{std::chrono::microseconds(50), std::chrono::microseconds(300)};
+  // Each byte of a frame's header adds this to its delay, which holds back later frames.
+  Duration header_byte_delay{};
   // As in TCP, a lost frame arrives after a retransmission delay and holds back later frames.
   double loss_fraction = 0;
   DurationRange retransmission_delay{std::chrono::milliseconds(5), std::chrono::milliseconds(200)};
