@@ -30,6 +30,10 @@ EXPECTED_HTML = {
     "```\nunfinished": '<pre dir="ltr">unfinished</pre>',
     "|a|\n|:-|\n|1|2|": '<table><tr><th>a</th></tr><tr><td colspan="1">|1|2|</td></tr></table>',
     "  |N\n-|-\n  |5": "<table><tr><th></th><th>N</th></tr><tr><td></td><td>5</td></tr></table>",
+    "|N|P|\n|-|-|\n|5|": "<table><tr><th>N</th><th>P</th></tr>"
+    '<tr><td colspan="2">|5|</td></tr></table>',
+    "|N|P|\n|-|-|\n|5||": "<table><tr><th>N</th><th>P</th></tr>"
+    "<tr><td>5</td><td></td></tr></table>",
     "|N|P|\n-|-\n|5|": "<table><tr><th>N</th><th>P</th></tr>"
     '<tr><td colspan="2">|5|</td></tr></table>',
     "|N|P|\n|-|-|\n  |5": "<table><tr><th>N</th><th>P</th></tr>"

@@ -151,7 +151,7 @@ function splitTableRow(line, delimiterRow, hasMixedBorders = false) {
     if (!isComplete && (hasMixedBorders || hasOtherEnd)) return null;
     if (isComplete || delimiterRow.trim().startsWith("|")) cells = cells.slice(1);
   }
-  return cells.length <= columnCount ? cells : null;
+  return cells.length === columnCount ? cells : null;
 }
 
 function isTableStart(lines, index) {
@@ -159,7 +159,7 @@ function isTableStart(lines, index) {
   const delimiters = splitDelimiterRow(lines[index + 1]);
   return (
     delimiters.every((cell) => TABLE_DELIMITER_PATTERN.test(cell)) &&
-    splitTableRow(lines[index], lines[index + 1])?.length === delimiters.length
+    splitTableRow(lines[index], lines[index + 1]) !== null
   );
 }
 
