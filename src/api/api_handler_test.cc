@@ -258,6 +258,7 @@ TEST_F(ApiHandlerTest, ResumeBeyondTheStoredTokensCanBeRetriedWhileTheAnswerRuns
     return SendRequest({"GET", "/v1/requests/id/stream", {{"last-event-id", event_id}}}).status;
   };
   EXPECT_EQ(resume_stream("5"), 503);
+  EXPECT_EQ(client_->response.headers["x-request-id"], "id");
   EXPECT_EQ(resume_stream("6"), 400);
   record_->state = coordinator::RequestState::kRefused;
   EXPECT_EQ(resume_stream("5"), 400);
@@ -543,6 +544,11 @@ TEST_F(ApiHandlerTest, CoordinatorWithoutTheInstalledModelIsNotReady) {
   EXPECT_EQ(SendRequest({.path = "/healthz"}).status, 200);
   status.maintenance = {.model_digest = {9, 9}, .is_switching_model = true};
   EXPECT_EQ(SendRequest({.path = "/healthz"}).status, 503);
+}
+
+TEST_F(ApiHandlerTest, CoordinatorWithoutAModelReportsNoListOfPeers) {
+  models_.model = nullptr;
+  EXPECT_EQ(SendRequest({.path = "/v1/peers"}).status, 503);
 }
 
 TEST_F(ApiHandlerTest, PublicRouteTakesNoBody) {

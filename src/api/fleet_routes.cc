@@ -32,6 +32,14 @@ Json FormatFleetMember(const coordinator::FleetMember& member, const net::HttpRe
   return body;
 }
 
+// A client would take an empty list for the removal of all peers.
+Status CheckPeersKnown(const ApiContext& context) {
+  if (!context.options.models->GetCurrentModel())
+    return {StatusCode::kUnavailable, "the coordinator has no model yet"};
+  coordinator::RegistryReplica* registry = context.options.registry;
+  return registry != nullptr ? registry->CheckPeersKnown() : Status();
+}
+
 Json ListPeers(const ApiContext& context, const net::HttpRequest& request) {
   if (context.options.config.keep_prompts_local) return Json::array();
   const coordinator::RegistryReplica* registry = context.options.registry;
@@ -46,15 +54,13 @@ Json ListPeers(const ApiContext& context, const net::HttpRequest& request) {
 }  // namespace
 
 void AddFleetRoutes(const ApiContext& context, std::vector<Route>& routes) {
-  routes.push_back(
-      {"GET", "/v1/peers", Access::kUser, [&](const RouteCall& call) {
-         // A client would take an empty list for the removal of all peers.
-         auto* registry = context.options.registry;
-         const Status status = registry != nullptr ? registry->CheckPeersKnown() : Status();
-         call.responder->SendResponse(
-             status.IsOk() ? MakeJsonResponse({{"peers", ListPeers(context, call.request)}})
-                           : MakeErrorResponse(status));
-       }});
+  routes.push_back({"GET", "/v1/peers", Access::kUser, [&](const RouteCall& call) {
+                      const Status status = CheckPeersKnown(context);
+                      call.responder->SendResponse(
+                          status.IsOk()
+                              ? MakeJsonResponse({{"peers", ListPeers(context, call.request)}})
+                              : MakeErrorResponse(status));
+                    }});
   routes.push_back({"GET", "/v1/fleet", Access::kUser, [&](const RouteCall& call) {
                       Json stations = Json::array();
                       for (const coordinator::FleetMember& member :

@@ -241,7 +241,8 @@ class RequestRoutes {
       context_.log.CancelRequest(
           request->id, call.check_key,
           HandleErrors(call, [this, call](const coordinator::SharedRequest& finished) {
-            context_.log.RecordDelivery(finished->id);
+            // The answer may have completed just before the administrator's cancellation.
+            if (call.user == finished->spec.user) context_.log.RecordDelivery(finished->id);
             if (context_.options.models->FindModel(finished->model_digest))
               return SendState(call, finished);
             call.responder->SendResponse(MakeJsonResponse(FormatRequestSummary({finished})));
@@ -387,8 +388,11 @@ class RequestRoutes {
   void StartStream(const RouteCall& call, const coordinator::SharedRequest& request) {
     if (RejectOtherModel(call, *request)) return;
     const Result<size_t> offset = ParseLastEventId(call.request, *request);
-    if (!offset.IsOk()) return call.responder->SendResponse(MakeErrorResponse(offset.GetStatus()));
-    StreamAnswer(context_, call, request, *offset);
+    if (offset.IsOk()) return StreamAnswer(context_, call, request, *offset);
+    net::HttpResponse response = MakeErrorResponse(offset.GetStatus());
+    // Tells a client that the request is running here, so that it keeps retrying.
+    if (response.status == 503) response.headers["x-request-id"] = request->id;
+    call.responder->SendResponse(std::move(response));
   }
 
   void SendState(const RouteCall& call, const coordinator::SharedRequest& request) const {

@@ -49,6 +49,10 @@ bool ProbeCoordinator(const StationClient& client, const net::ServerUrl& url) {
   return probe.has_answered;
 }
 
+bool HasStatus(const Result<net::HttpResponse>& response, unsigned status) {
+  return response.IsOk() && response->status == status;
+}
+
 bool HasFinishReason(const Json& chunk) {
   const Json& choices = GetMember(chunk, "choices");
   return std::any_of(choices.begin(), choices.end(), [](const Json& choice) {
@@ -87,7 +91,7 @@ Result<net::HttpResponse> FailoverCall::FetchResponse() {
   while (!options_.is_interrupted()) {
     const bool has_unknown_outcome = std::exchange(may_be_committed_, true);
     Result<net::HttpResponse> response = FetchResponseOnce();
-    if (response.IsOk() && response->status == 429) may_be_committed_ = has_unknown_outcome;
+    if (HasStatus(response, 429)) may_be_committed_ = has_unknown_outcome;
     const bool is_transient = response.IsOk()
                                   ? IsWorthRetrying(*response)
                                   : response.GetStatus().GetCode() == StatusCode::kUnavailable;
@@ -104,14 +108,15 @@ Result<net::HttpResponse> FailoverCall::FetchResponse() {
 Result<net::HttpResponse> FailoverCall::FetchResponseOnce() {
   route_.UpdatePeers(options_.list_peers());
   Result<net::HttpResponse> response = SendRequest(request_);
-  const auto is_not_found = [&] { return response.IsOk() && response->status == 404; };
-  const bool needs_continuation = is_not_found() && !continuation_.is_null();
+  const bool needs_continuation = HasStatus(response, 404) && !continuation_.is_null();
   if (needs_continuation) {
     response =
         SendRequest({"POST", "/v1/continuations", request_.headers, FormatJson(continuation_)});
   }
   const PeerStation* peer = route_.GetPeer();
-  const bool may_be_elsewhere = is_not_found() && is_known_at_peer_;
+  // A 400 means that this station's copy has ended before Last-Event-ID, as a refused one can.
+  const bool may_be_elsewhere =
+      is_known_at_peer_ && (HasStatus(response, 404) || HasStatus(response, 400));
   if (peer == nullptr && !needs_continuation && !may_be_elsewhere) return response;
   if (!response.IsOk()) return Status(StatusCode::kUnavailable, response.GetStatus().GetMessage());
   const std::string id(net::GetHeader(response->headers, "x-request-id"));
@@ -145,8 +150,12 @@ Result<net::HttpResponse> FailoverCall::SendRequest(const net::HttpRequest& requ
   if (options_.defers_delivery)
     delivery_ = std::make_shared<net::DeferredDelivery>(call->GetSocket());
   net::HttpResponse response = call->GetResponse();
-  // An error that names a request ends a call that the station had acknowledged.
-  if (response.status == 503 && response.headers.contains("x-request-id")) failure_count_ = 0;
+  // An error that names a request ends a call that the station had acknowledged. For a resumption,
+  // it means that the station's copy is still catching up with the client's tokens.
+  if (response.status == 503 && response.headers.contains("x-request-id")) {
+    if (request.method != "GET") failure_count_ = 0;
+    last_service_time_ = Clock::now();
+  }
   if (response.status != 200 ||
       !net::GetHeader(response.headers, "content-type").starts_with("text/event-stream")) {
     CODEDLM_ASSIGN_OR_RETURN(response.body, call->ReadBody(kMaxResponseBytes));
@@ -210,10 +219,9 @@ bool FailoverCall::PrepareRetry(const Status& failure) {
   const bool is_dark = have_all_failed && failure.GetCode() == StatusCode::kUnavailable &&
                        failure_time >= std::min(kDarkTimeout, options_.retry_timeout);
   const bool awaits_peer = is_dark && route_.HasPeers() && failure_count_ == client_.GetUrlCount();
-  if (options_.is_interrupted() ||
-      (have_all_failed && !awaits_peer && failure_time >= options_.retry_timeout)) {
-    return false;
-  }
+  const bool has_timed_out =
+      std::min<Duration>(failure_time, Clock::now() - last_service_time_) >= options_.retry_timeout;
+  if (options_.is_interrupted() || (have_all_failed && !awaits_peer && has_timed_out)) return false;
   if (failure_count_ == 1)
     options_.on_notice(failure.GetMessage() + "; trying the next coordinator");
   route_.SelectNextCoordinator(is_dark);

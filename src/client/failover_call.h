@@ -84,6 +84,7 @@ class FailoverCall {
   bool may_be_committed_ = false;
   size_t failure_count_ = 0;  // Since a coordinator last served the call.
   std::chrono::steady_clock::time_point first_failure_time_;
+  std::chrono::steady_clock::time_point last_service_time_;  // Of a 503 that named the request.
 };
 
 // Returns a random value for the header Idempotency-Key.

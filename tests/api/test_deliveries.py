@@ -114,6 +114,7 @@ def test_abandoned_answer_is_unread_until_its_user_reads_or_deletes_it(shared_st
     replica = create_user(shared_station, "ben")
     resumed_id, fetched_id, deleted_id = abandon_streams(shared_station, replica, 3)
     assert resume_stream(shared_station.replicas[0], deleted_id, 0).events[-1].data == "[DONE]"
+    shared_station.replicas[0].fetch_json(f"/v1/requests/{deleted_id}", "DELETE")
     resume_stream(replica, resumed_id, 30)
     replica.fetch_json(f"/v1/requests/{fetched_id}")
     wait_until(

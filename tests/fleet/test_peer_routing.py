@@ -3,6 +3,7 @@
 import json
 import subprocess
 import threading
+import time
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -39,7 +40,7 @@ def start_scripted_station(get_response, peer_url=None):
             self.send_response(status)
             self.send_header("Content-Type", "text/event-stream" if is_stream else "text/json")
             self.send_header("Content-Length", str(len(body)))
-            if is_stream:
+            if is_stream or "request_id" in content:
                 self.send_header("X-Request-Id", "first")
             self.end_headers()
             self.wfile.write(body)
@@ -80,6 +81,54 @@ def test_proxy_cancels_a_request_at_the_station_that_streamed_it_last():
         stream = client.chat.completions.create(model="any", messages=[], stream=True)
         assert [chunk.choices[0].delta.content for chunk in stream] == ["a", "b"]
         assert client.delete("/requests/first", cast_to=object) == {"station": "home"}
+
+
+def test_refused_home_copy_does_not_end_a_stream_that_a_peer_has():
+    has_peer_streamed, has_home_refused = threading.Event(), threading.Event()
+
+    def respond_at_peer(*_):
+        if has_peer_streamed.is_set():
+            return (
+                (200, format_resumed_stream([1, 2])) if has_home_refused.is_set() else UNAVAILABLE
+            )
+        has_peer_streamed.set()
+        return 200, ": running\n"
+
+    def respond_at_home(method, *_):
+        if method == "POST":
+            return 200, format_first_stream()
+        if not has_peer_streamed.is_set():
+            return UNAVAILABLE
+        has_home_refused.set()
+        return 400, {"error": {"message": "Last-Event-ID exceeds the answer's tokens"}}
+
+    with (
+        start_scripted_station(respond_at_peer) as peer_url,
+        start_scripted_station(respond_at_home, peer_url) as home_url,
+        start_proxy(ApiClient(home_url, "key")) as client,
+    ):
+        stream = client.chat.completions.create(model="any", messages=[], stream=True)
+        assert [chunk.choices[0].delta.content for chunk in stream] == ["a", "b"]
+
+
+def test_proxy_waits_beyond_its_retry_time_for_a_copy_that_catches_up():
+    call_times = []
+
+    def get_response(method, *_):
+        if method == "POST":
+            return 200, format_first_stream()
+        call_times.append(time.monotonic())
+        if call_times[-1] - call_times[0] > 2:
+            return 200, format_resumed_stream([1, 2])
+        return 503, {"error": {"message": "the answer has only 1 token"}, "request_id": "first"}
+
+    with (
+        start_scripted_station(get_response) as url,
+        start_proxy(ApiClient(url, "key"), "--retry-seconds=1") as client,
+    ):
+        stream = client.chat.completions.create(model="any", messages=[], stream=True)
+        assert [chunk.choices[0].delta.content for chunk in stream] == ["a", "b"]
+    assert len(call_times) < 20, "the proxy pauses between its attempts"
 
 
 @pytest.mark.parametrize("is_home_dark", [False, True])

@@ -1,5 +1,7 @@
 """The chat page compares its tokens with those of the copy at which it resumes."""
 
+import socket
+
 import pytest
 from page_support import ask_question, open_page
 from playwright.sync_api import expect
@@ -21,3 +23,40 @@ def test_page_resumes_only_a_copy_that_has_its_tokens(page, shared_station, resu
     if text == "a":
         expect(page.get_by_text("Two stations have computed different answers")).to_be_visible()
     expect(page.locator(".answer-text")).to_have_text(text)
+
+
+@pytest.fixture
+def peer_url():
+    """Its port refuses each call that the test does not intercept."""
+    with socket.socket() as reserved_socket:
+        reserved_socket.bind(("127.0.0.1", 0))
+        yield f"http://127.0.0.1:{reserved_socket.getsockname()[1]}"
+
+
+def test_refused_home_copy_does_not_end_a_stream_that_a_peer_has(page, shared_station, peer_url):
+    peers = {"peers": [{"name": "peer", "urls": [peer_url], "accepts_key": True}]}
+    headers = {"Content-Type": "text/event-stream", "X-Request-Id": "first"}
+    headers |= {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
+    peer_bodies = [": running\n", format_resumed_stream([1, 2])]
+    home_refusals = []
+
+    def resume_stream(route):
+        is_at_peer = route.request.url.startswith(peer_url)
+        has_peer_streamed = len(peer_bodies) == 1
+        if is_at_peer and (home_refusals or not has_peer_streamed):
+            route.fulfill(headers=headers, body=peer_bodies.pop(0))
+        elif not is_at_peer and has_peer_streamed:
+            home_refusals.append(route.request.url)
+            route.fulfill(status=400, headers=headers, json={"error": {"message": "too few"}})
+        else:
+            route.abort()
+
+    page.route("**/v1/peers", lambda route: route.fulfill(json=peers))
+    page.route("**/v1/requests/first/stream", resume_stream)
+    page.route(
+        "**/v1/chat/completions",
+        lambda route: route.fulfill(headers=headers, body=format_first_stream()),
+    )
+    open_page(page, shared_station.replicas[0])
+    ask_question(page, "Frost?")
+    expect(page.locator(".answer-text")).to_have_text("ab")

@@ -105,7 +105,9 @@ async function openStream(client, route, conversation, request, signal) {
     try {
       return await route.sendRequest(`/v1/requests/${request.id}/stream`, options);
     } catch (error) {
-      if (error.status !== 404 || !(route.isAtPeer || request.peerOrigin)) throw error;
+      if (![400, 404].includes(error.status) || !(route.isAtPeer || request.peerOrigin)) throw error;
+      // This station's copy has ended before the page's last token, but another station's may go on.
+      if (error.status === 400) throw new Error(error.message);
       if (request.continuation) {
         const continuing = route.sendRequest("/v1/continuations", {...options, method: "POST", body: request.continuation});
         return await continuing.catch(({message}) => Promise.reject(new Error(message)));

@@ -38,6 +38,7 @@ HealthExchange::HealthExchange(EventLoop& loop, Transport& coordinators, uint32_
       make_summary_(std::move(make_summary)),
       timer_(loop, kSummaryInterval, [this] { SendSummary(); }) {
   coordinator_handler_.on_summary = std::bind_front(&HealthExchange::StoreSummary, this);
+  coordinator_handler_.on_connected = std::bind_front(&HealthExchange::ForwardSummaries, this);
   peer_handler_.on_summary = std::bind_front(&HealthExchange::HandlePeerSummary, this);
   peer_handler_.on_connected = [this](uint32_t peer_index) {
     peers_->SendFrame(peer_index, {.header = make_summary_().SerializeAsString()});
@@ -65,6 +66,16 @@ void HealthExchange::HandlePeerSummary(uint32_t peer_index, proto::HealthSummary
   summary.set_authority_digest(GetAuthorityDigest(summary.station_name()));
   SendSummaryFrames(coordinators_, coordinator_count_, summary);
   StoreSummary(kDirectSource, std::move(summary));
+}
+
+// A restarted coordinator would otherwise list no peers for its clients until the next summaries.
+void HealthExchange::ForwardSummaries(uint32_t coordinator_id) {
+  for (const auto& [station, summaries] : summaries_) {
+    const auto direct = summaries.find(kDirectSource);
+    if (direct != summaries.end() && loop_.GetTime() - direct->second.time < 2 * kSummaryInterval)
+      coordinators_.SendFrame(coordinator_id,
+                              {.header = direct->second.summary.SerializeAsString()});
+  }
 }
 
 void HealthExchange::StoreSummary(uint32_t source, proto::HealthSummary summary) {

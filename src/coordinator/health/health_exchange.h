@@ -50,6 +50,7 @@ class HealthExchange {
 
   void SendSummary();
   void HandlePeerSummary(uint32_t peer_index, proto::HealthSummary summary);
+  void ForwardSummaries(uint32_t coordinator_id);
   void StoreSummary(uint32_t source, proto::HealthSummary summary);
   std::string GetAuthorityDigest(const std::string& name) const;
   FleetMember DescribePeer(const std::string& name) const;

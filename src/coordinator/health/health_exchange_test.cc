@@ -78,6 +78,15 @@ TEST_F(HealthExchangeTest, SuccessorOfARemovedStationInheritsNoSummary) {
   EXPECT_EQ(ObserveSouth(seconds(11)).summary.url(), "");
 }
 
+TEST_F(HealthExchangeTest, ConnectingCoordinatorGetsThePeersSummariesAtOnce) {
+  for (uint32_t node = 1; node < 6; ++node) network_.PartitionNodes(0, node);
+  nodes_[3].loop.PauseTasks();
+  for (uint32_t node = 4; node < 6; ++node) nodes_[node].summary.set_url("https://south");
+  ASSERT_EQ(ObserveSouth(seconds(6)).summary.url(), "");
+  network_.HealPartitions();
+  EXPECT_EQ(ObserveSouth(seconds(1)).summary.url(), "https://south");
+}
+
 TEST_F(HealthExchangeTest, MajorityOverridesAnIsolatedCoordinator) {
   nodes_[5].summary.set_coordinator_margin(-1);
   scheduler_.RunFor(seconds(1));
