@@ -30,15 +30,21 @@ constexpr std::string_view kStopWords =
     "je l les ma merci mes mon ne nous où par pas peut pour pourquoi qu quand quel quelle "
     "quelles quels qui quoi sont sur une vous";
 
-// Each plural ending and its singular.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 7> kPluralEndings = {
-    {{"coes", "cao"},
-     {"soes", "sao"},
-     {"joes", "jao"},
-     {"eaux", "eau"},
-     {"aux", "al"},
-     {"gens", "gem"},
-     {"raices", "raiz"}}};
+// Each plural ending and its singular. "oes" alone also ends "potatoes" and "hoes".
+constexpr auto kPluralEndings =
+    std::to_array<std::pair<std::string_view, std::string_view>>({{"coes", "cao"},
+                                                                  {"soes", "sao"},
+                                                                  {"joes", "jao"},
+                                                                  {"moes", "mao"},
+                                                                  {"ioes", "iao"},
+                                                                  {"lgoes", "lgao"},
+                                                                  {"lhoes", "lhao"},
+                                                                  {"eloes", "elao"},
+                                                                  {"droes", "drao"},
+                                                                  {"eaux", "eau"},
+                                                                  {"aux", "al"},
+                                                                  {"gens", "gem"},
+                                                                  {"raices", "raiz"}});
 
 std::string MapText(std::string_view text, int options) {
   utf8proc_uint8_t* output = nullptr;
@@ -84,6 +90,24 @@ void AppendKeyword(std::string word, std::vector<std::string>& keywords) {
   if (!word.empty()) keywords.push_back(std::move(word));
 }
 
+// These symbols of elements are stop words in lower case, and before a sentence's second word.
+void AppendElementSymbols(std::string_view text, std::vector<std::string>& keywords) {
+  const auto is_letter = [&](size_t index) {
+    if (index >= text.size()) return false;
+    const auto byte = static_cast<uint8_t>(text[index]);
+    return std::isalpha(byte) != 0 || byte == 0xc3;  // The first byte of an accented letter.
+  };
+  for (const std::string_view symbol : {"Al", "Na", "Se"}) {
+    for (size_t index = text.find(symbol); index != std::string_view::npos;
+         index = text.find(symbol, index + 1)) {
+      if (is_letter(index - 1) || is_letter(index + 2)) continue;
+      const bool follows_word = index > 1 && text[index - 1] == ' ' && is_letter(index - 2);
+      const bool precedes_word = text.substr(index + 2).starts_with(' ') && is_letter(index + 3);
+      if (follows_word || !precedes_word) keywords.push_back(MapText(symbol, UTF8PROC_CASEFOLD));
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> ListKeywords(std::string_view text) {
@@ -105,6 +129,7 @@ std::vector<std::string> ListKeywords(std::string_view text) {
     index += size;
   }
   finish_word(folded.size());
+  AppendElementSymbols(text, keywords);
   return keywords;
 }
 

@@ -49,6 +49,17 @@ TEST_F(PassageIndexTest, MatchesInflectionsInFourLanguagesAndIgnoresFunctionWord
   EXPECT_THAT(FindPages("What is the capital of Peru?"), IsEmpty());
 }
 
+TEST_F(PassageIndexTest, PortuguesePluralsAndElementsThatSpellStopWordsAreFound) {
+  IndexDocuments({{"a.pdf",
+                   {"Pulgões", "Limões", "pH | Al | Ca", "Excess of Na in soil", "Potatoes",
+                    "Na lavoura. Se aplica al sembrar. Alto"}}});
+  for (const auto& [question, page] : std::map<std::string, uint32_t>{
+           {"pulgão", 1}, {"limao", 2}, {"How much Al?", 3}, {"Na", 4}, {"potato", 5}}) {
+    EXPECT_THAT(FindPages(question), ElementsAre(page)) << question;
+  }
+  EXPECT_THAT(FindPages("Na sua? Se puede al"), IsEmpty());
+}
+
 TEST_F(PassageIndexTest, QuestionIsNeverQuerySyntax) {
   for (const char* question : {"\"glyphosate", "weeds NOT glyphosate", "keywords:weeds AND zzz",
                                "NEAR(weeds", "-weeds^ {x}", "weeds'); DROP TABLE words; --"}) {
