@@ -241,9 +241,11 @@ CASES = {
             [
                 ["Maize", make_lines_cell("1", "200")],
                 [make_lines_cell("Rice", "Oats", "Rye"), make_lines_cell("1", "", "3")],
+                [make_lines_cell("Urea", "DAP"), make_lines_cell("80", "")],
+                ["Teff", make_lines_cell("5", "")],
             ]
         ),
-        "Maize | 1; 200\nRice; Oats; Rye | 1; ; 3",
+        "Maize | 1; 200\nRice; Oats; Rye | 1; ; 3\nUrea; DAP | 80;\nTeff | 5",
     ),
     "uneven-borders": (
         make_table(
@@ -310,6 +312,14 @@ CASES = {
         make_paragraph("4 °C", properties=make_value("pStyle", "Bullet") + make_list_properties(0))
         + make_paragraph("5 °C", properties=make_value("pStyle", "Bullet")),
         "4 °C\n• 5 °C",
+    ),
+    "bold-colored-item": (
+        make_paragraph("The store has these products")
+        + make_paragraph(
+            make_run("Tar", "<w:b/>" + make_value("color", "FF0000")),
+            properties=make_value("pStyle", "Bullet"),
+        ),
+        "The store has these products\n[in red: • Tar]",
     ),
     "numbered-steps": (
         make_list(("Mix", 1), ("200 L", 1, 1), ("Spray", 1), ("Dry", 2), ("Store", 2), ("Sow", 9)),

@@ -345,7 +345,7 @@ def test_text_box_interrupts_no_sentence(chat_page):
 def test_start_of_a_justified_line_is_no_text_box(chat_page):
     """A wide space sets the first words of the second line apart from the others."""
     parts = [
-        (50, 700, "Spray the lower side of each leaf with a total"),
+        (110, 700, "Spray the lower side of each leaf with a total"),
         (50, 688, "of 2 L"),
         (130, 688, "for each of the trees and repeat"),
         (50, 676, "it after any heavy rain in the wet season"),

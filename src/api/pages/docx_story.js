@@ -57,7 +57,7 @@ export class StoryReader {
   // Returns the text of `elements`, which are painted over the color `background`. `box` is as for isCutOff.
   readText(elements, background, box) {
     const blocks = this.#readBlocks(elements, background);
-    const needsLabel = ({hasBodyFont, textColor}) => (hasBodyFont || this.#context.legendHues.has(textColor)) && !this.#isInMargin;
+    const needsLabel = ({isBodyText, textColor}) => (isBodyText || this.#context.legendHues.has(textColor)) && !this.#isInMargin;
     const text = joinBlocks(blocks.map((block) => (needsLabel(block) ? labelParagraph(block) : block))) + (isCutOff(blocks, box) ? ` ${markUnreadable("cut-off text")}` : "");
     return this.#fields.isInInstruction() ? `${text}\n${markUnreadable("text in an unclosed field")}` : text;
   }
@@ -129,7 +129,9 @@ export class StoryReader {
     const frameMark = parseFloat(x) || parseFloat(y) ? this.#markBareValue(text) : "";
     // In a paragraph with text, a rule may strike that out.
     const shownFloats = floats.filter(({isRule}) => !isRule || text.trim());
-    const block = {text: label + text + frameMark, runs, textColor, hasBodyFont: runs.some((run) => run.hasBodyFont && run.text.trim())};
+    // A list's item is no heading, whatever its font.
+    const isListItem = Boolean(label) && !findProperty(paragraph.propertyLists, "outlineLvl");
+    const block = {text: label + text + frameMark, runs, textColor, isBodyText: isListItem || runs.some((run) => run.hasBodyFont && run.text.trim())};
     return [{...block, tabStops: paragraph && listTabStops(paragraph.propertyLists)}, ...shownFloats];
   }
 

@@ -129,18 +129,23 @@ export function joinLines(lines) {
   return texts.map((text, index) => (index === 0 ? text : (needsSemicolon(text, texts[index - 1]) ? "; " : " ") + text)).join("");
 }
 
-function listCellLines(blocks) {
+// The format demands a paragraph after a nested table, which is no line if it is empty.
+function listCellLines(allBlocks) {
+  const blocks = allBlocks.at(-2)?.isTable && !allBlocks.at(-1).text ? allBlocks.slice(0, -1) : allBlocks;
   const texts = blocks.map(({text, isTable, isTextBox}) => {
     if (isTable) return `[table: (${text.replaceAll("\n", ") (")})]`;
     return isTextBox ? `[text box: ${joinLines(text.split("\n"))}]` : text;
   });
-  const lines = texts.join("\n").trimEnd().replaceAll("|", "¦").split("\n");
+  const lines = texts.join("\n").replaceAll("|", "¦").split("\n");
   return lines.map((line) => line.trim().replace(/\s*\t\s*/g, "; "));
 }
 
 // If several cells have several lines, the lines may correspond, so the empty ones keep their positions.
+// Those at the end of a cell count only if another cell has text in as many lines.
 function formatCells(cells) {
-  const lineLists = cells.map(({blocks}) => listCellLines(blocks));
+  const fullLists = cells.map(({blocks}) => listCellLines(blocks));
+  const lineCounts = fullLists.map((lines) => lines.findLastIndex(Boolean) + 1);
+  const lineLists = fullLists.map((lines, index) => (lineCounts[index] > 0 && lineCounts.includes(lines.length) ? lines : lines.slice(0, lineCounts[index])));
   const tallCells = lineLists.filter((lines) => lines.length > 1);
   const areParallel = tallCells.length > 1 && tallCells.flat().some((line) => /\d/.test(line));
   return lineLists.map((lines) => (areParallel ? lines.join("; ") : joinLines(lines)));

@@ -3,7 +3,7 @@
 
 import {findCommonColor, formatColoredRuns} from "./document_colors.js";
 import {MIN_FONT_SIZE, groupAdjacent, markUnreadable} from "./document_text.js";
-import {BoxIndex, getCenter, getHeight, getWidth, uniteBoxes} from "./pdf_geometry.js";
+import {BoxIndex, containsPoint, getCenter, getHeight, getWidth, uniteBoxes} from "./pdf_geometry.js";
 
 // These distances are in font sizes.
 export const MIN_SPACE_WIDTH = 0.12;
@@ -15,6 +15,8 @@ const MAX_SCRIPT_OFFSET = 0.7;
 const MIN_SUPERSCRIPT_RISE = 0.15;
 const MIN_SUBSCRIPT_DROP = 0.08;
 const MAX_TRACKING = 0.5;
+const MIN_NUMERATOR_RISE = 0.3; // Above its bar. An underline is closer.
+const MAX_FORMULA_HEIGHT = 3;
 const MAX_FRACTION_WIDTH_POINTS = 200;
 const MAX_FRACTION_GAP_POINTS = 8;
 // Of two font sizes.
@@ -109,8 +111,27 @@ export function splitChunk(chunk, indexes) {
   });
 }
 
+// Moves each radical sign to the baseline of the glyphs under its bar, and puts those in parentheses.
+function joinRadicals(glyphs, rules) {
+  const result = [...glyphs];
+  for (let index = result.length - 2; index >= 0; --index) {
+    const sign = result[index];
+    if (sign.text !== "√") continue;
+    const startsAtSign = (rule) => getWidth(rule) > getHeight(rule) && Math.abs(rule.left - sign.right) < MAX_KERNING * sign.size && Math.abs(rule.top - sign.baseline) < sign.size;
+    const isCovered = (glyph, bar) => glyph && containsPoint({...bar, bottom: bar.top + MAX_FORMULA_HEIGHT * sign.size}, getCenter(glyph));
+    const bar = rules.find((rule) => startsAtSign(rule) && isCovered(result[index + 1], rule));
+    if (!bar) continue;
+    let end = index + 1;
+    while (isCovered(result[end], bar)) ++end;
+    const first = result[index + 1];
+    result.splice(end, 0, {...first, left: result[end - 1].right, right: result[end - 1].right, text: ")", operatorIndex: result[end - 1].operatorIndex});
+    result[index] = {...first, left: sign.left, right: first.left, text: "√(", order: sign.order};
+  }
+  return result;
+}
+
 // Replaces a fraction's numerator and denominator, which are centered on their bar, with one glyph at the
-// baseline of the text beside them.
+// baseline of the text beside them, if there is any.
 function joinFractions(glyphs, rules) {
   const result = [...glyphs];
   const glyphIndex = new BoxIndex(rules.length > 0 ? glyphs : []);
@@ -126,11 +147,17 @@ function joinFractions(glyphs, rules) {
     const isCentered = boxes.every((box) => Math.abs(getCenter(box)[0] - getCenter(bar)[0]) < 1.5) && getWidth(bar) < Math.max(...boxes.map(getWidth)) + 4;
     const isBeside = (glyph) => glyph && Math.abs(getCenter(glyph)[1] - bar.top) < 0.25 * glyph.size && (glyph.right <= bar.left + 1 || glyph.left >= bar.right - 1);
     const neighbor = [result[start - 1], result[end]].find(isBeside);
-    if (!isCentered || !neighbor) continue;
-    const [numerator, denominator] = parts.map((part) => buildChunks(part, new BoxIndex([])).map(formatChunk).join(" "));
+    const [first] = parts[0];
+    const sharesLine = (glyph) => [first, parts[1][0]].some(({baseline, size}) => Math.abs(glyph?.baseline - baseline) < 0.5 * size);
+    // A narrow table has gaps between its cells, or more such rules.
+    const hasCells = (part) => part.slice(1).some((glyph, index) => glyph.left - part[index].right > MAX_DIGIT_GAP * first.size);
+    const isNextRule = (rule) => rule !== bar && Math.abs(rule.top - bar.top) < MAX_FORMULA_HEIGHT * first.size && Math.abs(rule.left - bar.left) + Math.abs(rule.right - bar.right) < 1;
+    const isDisplayed = !parts.some(hasCells) && !rules.some(isNextRule) && bar.top - first.baseline > MIN_NUMERATOR_RISE * first.size && ![result[start - 1], result[end]].some(sharesLine);
+    if (!isCentered || !(neighbor || isDisplayed)) continue;
+    const [numerator, denominator] = parts.map((part) => buildChunks(joinRadicals(part, rules), new BoxIndex([])).map(formatChunk).join(" "));
     const isSimple = /^\d+$/.test(numerator) && /^\d+$/.test(denominator);
     const text = (/\d$/.test(result[start - 1]?.text) && neighbor === result[start - 1] ? " " : "") + (isSimple ? `${numerator}/${denominator}` : `(${numerator})/(${denominator})`);
-    result.splice(start, end - start, {...neighbor, left: bar.left - 1, right: bar.right + 1, text, order: parts[0][0].order, isStruck: false});
+    result.splice(start, end - start, {...(neighbor ?? first), left: bar.left - 1, right: bar.right + 1, text, order: parts[0][0].order, isStruck: false});
   }
   return result;
 }
@@ -155,7 +182,7 @@ function buildChunks(glyphs, ruleIndex) {
 export function listChunks(glyphs, rules, ruleIndex) {
   const printedGlyphs = combineAccents(glyphs.filter(({text}) => /[^\u200b\u200c\u200d\ufeff]/.test(text)));
   detectTracking(printedGlyphs);
-  return buildChunks(joinFractions(printedGlyphs, rules), ruleIndex);
+  return buildChunks(joinRadicals(joinFractions(printedGlyphs, rules), rules), ruleIndex);
 }
 
 // A smaller digit after a digit is set apart even on the same baseline.
@@ -196,18 +223,24 @@ export function formatChunk(chunk) {
 }
 
 // Replaces a raised mark with "[footnote N]" where a note of the page starts with the same mark. After "10" or a
-// unit of length it stays an exponent.
+// unit of length it stays an exponent, and gets a mark if that note has no other reference.
 export function labelFootnotes(chunks) {
-  const marks = chunks.flatMap((chunk) => {
+  const superscripts = chunks.flatMap((chunk) => {
     const groups = groupAdjacent(listRuns(chunk), ({script}) => script);
     return groups.flatMap((runs, index) => {
       const before = groups[index - 1]?.map(({text}) => text).join("") ?? "";
-      const isMark = runs[0].script === "super" && !/(^|[^\d.,])10$|(^|\P{L})([kcdm]?m|ft|in)$/u.test(before);
-      return isMark ? [{runs, chunk, label: runs.map(({text}) => text).join(""), startsNote: index === 0}] : [];
+      const mayBeExponent = /(^|[^\d.,])10$|(^|\P{L})([kcdm]?m|ft|in)$/u.test(before);
+      return runs[0].script === "super" ? [{runs, chunk, label: runs.map(({text}) => text).join(""), startsNote: index === 0, mayBeExponent}] : [];
     });
-  });
+  }).filter(({label}) => /^(\d{1,3}|[a-z])$/.test(label));
+  const marks = superscripts.filter(({mayBeExponent}) => !mayBeExponent);
   const isPaired = (mark) => marks.some((other) => other.label === mark.label && other.startsNote !== mark.startsNote);
-  for (const {runs, chunk, label, startsNote} of marks.filter((mark) => /^(\d{1,3}|[a-z])$/.test(mark.label) && isPaired(mark))) {
+  for (const {runs, chunk, label} of superscripts.filter((mark) => mark.mayBeExponent && isPaired(mark))) {
+    if (marks.some((other) => other.label === label && !other.startsNote)) continue;
+    const {glyph} = runs.at(-1);
+    chunk.glyphs.splice(chunk.glyphs.indexOf(glyph) + 1, 0, {...glyph, left: glyph.right, text: markUnreadable("exponent or footnote"), baseline: chunk.baseline, size: chunk.size});
+  }
+  for (const {runs, chunk, label, startsNote} of marks.filter(isPaired)) {
     const next = chunk.glyphs[chunk.glyphs.indexOf(runs.at(-1).glyph) + 1];
     const text = `[footnote ${label}]${startsNote && next && !next.isSeparator ? " " : ""}`;
     runs.forEach(({glyph}, index) => Object.assign(glyph, {text: index === 0 ? text : "", baseline: chunk.baseline, size: chunk.size}));

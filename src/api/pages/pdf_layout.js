@@ -1,7 +1,7 @@
 // Turns what a page shows into its text: lines, and tables with " | " between the cells of a row.
 
 import {labelCells, labelColors} from "./document_colors.js";
-import {isHeader, removeNumbers} from "./document_text.js";
+import {ROWS_UNCLEAR, isHeader, isValue, removeNumbers} from "./document_text.js";
 import {createChunk, formatChunk, labelFootnotes, listChunks} from "./pdf_chunks.js";
 import {listBlocks} from "./pdf_columns.js";
 import {BoxIndex, getCenter, getHeight, overlapsHorizontally, transformBox, transformPoint, uniteBoxes} from "./pdf_geometry.js";
@@ -66,7 +66,7 @@ function layOutFlow(flow, page, context) {
 function layOutFrame({chunks, rules, page}, context) {
   labelFootnotes(chunks);
   const grids = extractGrids(chunks, rules, page);
-  const tableChunks = grids.tables.map((table) => ({...table, table, baseline: table.top, size: DEFAULT_FONT_SIZE, glyphs: []}));
+  const tableChunks = grids.tables.map((table) => ({...table, table, baseline: table.top + DEFAULT_FONT_SIZE, size: DEFAULT_FONT_SIZE, glyphs: []}));
   const flows = splitFlows([...grids.chunks, ...tableChunks].sort((a, b) => a.order - b.order || 0));
   return flows.flatMap((flow) => layOutFlow(flow, page, context));
 }
@@ -118,8 +118,11 @@ const removeDigits = (block) => formatBlock(block, new Set()).replace(/\d+/g, ""
 const isSubheading = ({texts}) => texts.slice(1).every((text) => !text || text === texts[0]);
 const listValueTexts = (rows) => rows.flatMap(({texts}) => texts.slice(1));
 
-// Whether each value of `row` has a unit that its column of `table` lacks, as the headings "25 kg" and "50 kg" do.
+// Whether each value of `row` has a unit that its column of `table` lacks, as the headings "25 kg" and "50 kg" do. A single
+// value only changes the unit of a column that has units.
 function hasOtherUnits({texts}, table) {
+  const valueIndexes = [...texts.keys()].filter((index) => index > 0 && /\d/.test(texts[index]));
+  if (valueIndexes.length === 1 && table.rows.slice(1).some((row) => /\d.*\p{L}/u.test(row.texts[valueIndexes[0]] ?? ""))) return false;
   const isNewUnit = (text, index) => /\p{L}/u.test(text) && table.rows.every((row) => removeNumbers(row.texts[index] ?? "") !== removeNumbers(text));
   return texts.every((text, index) => index === 0 || !/\d/.test(text) || isNewUnit(text, index));
 }
@@ -135,14 +138,30 @@ function listCurrentHeadings({rows}, nextRows) {
   return rows.filter((row) => headings.includes(row));
 }
 
+// A page break can split a row. Returns whether `row`, the first of a page, is the rest of `previousRow`. Both then get
+// the whole text if a sentence continues, and otherwise a mark.
+function joinSplitRow(row, previousRow) {
+  const {texts} = row;
+  const continuesSentence = (text) => /^\p{Ll}[\p{L},]*( |[.,;]?$)/u.test(text);
+  const hasOnlyRemainders = texts.every((text, index) => !text || (!isValue({text}) && /\p{L}\S* \S*\p{L}/u.test(previousRow.texts[index] ?? "")));
+  if (!hasOnlyRemainders || texts.length !== previousRow.texts.length || (texts[0] && !continuesSentence(texts[0]))) return false;
+  if (texts.every(Boolean) && !texts.every(continuesSentence)) return false;
+  if (texts.some(continuesSentence)) row.texts = previousRow.texts = texts.map((text, index) => `${previousRow.texts[index]} ${text}`.trim());
+  else row.mark = previousRow.mark = ROWS_UNCLEAR;
+  return true;
+}
+
 // A table that continues from the previous page, with only a running head before it, gets its headings again.
 export function repeatHeader(blocks, previousBlocks) {
   const previous = previousBlocks.slice(-3).findLast(({rows}) => rows?.length > 1);
   const runningTexts = new Set(previousBlocks.filter((block) => !isTable(block)).map(removeDigits));
   const table = blocks.find((block) => isTable(block) || !runningTexts.has(removeDigits(block)));
-  if (!previous || table?.columns?.length !== previous.columns.length || isHeader(table.rows[0].texts, listValueTexts([previous.rows.at(-1), ...table.rows.slice(1)]))) return;
-  const hasSameColumns = table.columns.every((column, index) => overlapsHorizontally(column, previous.columns[index]));
-  if (hasSameColumns && !hasOtherUnits(table.rows[0], previous)) table.rows.unshift(...listCurrentHeadings(previous, table.rows));
+  if (!previous || table?.columns?.length !== previous.columns.length || !table.columns.every((column, index) => overlapsHorizontally(column, previous.columns[index]))) return;
+  const isRepeatedHeader = (row, index) => String(row.texts) === String(previous.rows[index]?.texts);
+  const firstIndex = table.rows.findIndex((row, index) => !isRepeatedHeader(row, index));
+  const isSplit = firstIndex >= 0 && joinSplitRow(table.rows[firstIndex], previous.rows.at(-1));
+  const startsTable = () => isHeader(table.rows[0].texts, listValueTexts([previous.rows.at(-1), ...table.rows.slice(1)])) || hasOtherUnits(table.rows[0], previous);
+  if (firstIndex === 0 && (isSplit || !startsTable())) table.rows.unshift(...listCurrentHeadings(previous, table.rows));
 }
 
 // Returns the text of `blocks`. An empty line separates two tables, so the first row of each is its header.

@@ -13,6 +13,7 @@ const MAX_NUMBER_SPACE_WIDTH = 0.7;
 const MAX_ALIGNMENT_ERROR = 0.1;
 const MAX_NEIGHBOR_DISTANCE = 4;
 const MAX_TABLE_HEIGHT = 25;
+const MAX_HEADING_OFFSET = 1.2;
 const MIN_WRAPPED_LINE_WIDTH = 5;
 // Of a wide gap between words to the usual one beside it.
 const MAX_WORD_GAP_RATIO = 1.8;
@@ -47,17 +48,28 @@ function isProse(lines) {
   return proseLines.length >= Math.min(0.4 * lines.length, MIN_COLUMN_LINE_COUNT);
 }
 
+// Whether `lines` start with a heading, above a table with a grid or above prose in another font.
+function isSection([heading, ...body]) {
+  const getFontKey = ({glyphs: [{fontName, size}]}) => `${fontName} ${size.toFixed(1)}`;
+  if (body.length === 0 || heading.chunks.length > 1 || heading.chunks[0].table) return false;
+  return Boolean(body[0].chunks[0].table) || (isProse(body.slice(0, 1)) && getFontKey(body[0].chunks[0]) !== getFontKey(heading.chunks[0]));
+}
+
 // Whether the content moves from the bottom of a column of text to the top of the next at `index`. A table that is
-// painted column by column does so too, but its cells are short and share their baselines.
+// painted column by column does so too, but its cells are short and share their baselines. A short column
+// counts only if it has a heading beside that of the next.
 function startsColumn(chunks, index, flowStart) {
   const [previous, first] = [chunks[index - 1], chunks[index]];
-  if (previous.baseline - first.baseline < 0.5 * MIN_COLUMN_LINE_COUNT * first.size || previous.right > first.left + first.size) return false;
+  const rise = (previous.baseline - first.baseline) / first.size;
+  if (rise < (previous.table ? 0 : 1) || previous.right > first.left + first.size) return false;
   let [start, end] = [index, index];
   while (start > flowStart && chunks[start - 1].right <= first.left + first.size && chunks[start - 1].left < first.left) --start;
   const gutter = Math.max(...chunks.slice(start, index).map(({left}) => left));
   while (end < chunks.length && chunks[end].left > gutter) ++end;
   const [leftLines, rightLines] = [chunks.slice(start, index), chunks.slice(index, end)].map(groupByBaseline);
-  if (leftLines.length < MIN_COLUMN_LINE_COUNT || rightLines.length < 3) return false;
+  const headingIndex = leftLines.findIndex(({baseline}) => Math.abs(baseline - first.baseline) < MAX_HEADING_OFFSET * first.size);
+  if (headingIndex >= 0 && rightLines[0]?.chunks[0] === first && isSection(leftLines.slice(headingIndex)) && isSection(rightLines)) return true;
+  if (rise < 0.5 * MIN_COLUMN_LINE_COUNT || leftLines.length < MIN_COLUMN_LINE_COUNT || rightLines.length < 3) return false;
   const hasPartner = ({baseline, size}) => leftLines.some((line) => Math.abs(line.baseline - baseline) < MAX_BASELINE_OFFSET * size);
   return (isProse(leftLines) && isProse(rightLines)) || rightLines.filter(hasPartner).length < 0.9 * rightLines.length;
 }

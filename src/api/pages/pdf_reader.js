@@ -41,7 +41,7 @@ async function readPage(page, layers, context) {
 
 async function readPages(pdf, maxTextLength) {
   const layers = await pdf.getOptionalContentConfig();
-  const [texts, blockLists] = [[], []];
+  const blockLists = [];
   let [previousBlocks, textLength] = [[], 0];
   for (let pageNumber = 1; pageNumber <= pdf.numPages; ++pageNumber) {
     parserState.isDamaged = false;
@@ -51,14 +51,13 @@ async function readPages(pdf, maxTextLength) {
     const blocks = page && (await readPage(page, layers, context).catch(() => null));
     page?.cleanup();
     if (blocks) repeatHeader(blocks, previousBlocks);
-    texts.push(blocks && formatBlocks(blocks, new Set()));
-    // A legend may be on any page. The copies do not keep the page's glyphs in memory.
+    // A later page can complete a row or have a legend. The copies do not keep the page's glyphs in memory.
     blockLists.push(blocks?.map(({text, headingColor, rows}) => ({text, headingColor, rows})));
     previousBlocks = blocks ?? [];
-    if ((textLength += texts.at(-1)?.length ?? 0) > maxTextLength) throw new DocumentError("tooLong");
+    if ((textLength += formatBlocks(previousBlocks, new Set()).length) > maxTextLength) throw new DocumentError("tooLong");
   }
-  const legendHues = listLegendHues(texts.join("\n"));
-  return legendHues.size > 0 ? blockLists.map((blocks) => (blocks ? formatBlocks(blocks, legendHues) : null)) : texts;
+  const formatPages = (legendHues) => blockLists.map((blocks) => (blocks ? formatBlocks(blocks, legendHues) : null));
+  return formatPages(listLegendHues(formatPages(new Set()).join("\n")));
 }
 
 async function readDocument(bytes, maxTextLength) {

@@ -1,0 +1,94 @@
+"""A PDF's formulas, short columns and rows that a page break splits keep their meaning."""
+
+import pytest
+from page_support import open_page
+from test_pdf_text import print_html
+
+from document_files import make_pdf
+from document_readers import read_with_page
+
+pytestmark = pytest.mark.xdist_group("pdf_flow")
+
+SYMBOL_FONT = b"<< /Type /Font /Subtype /Type1 /BaseFont /Symbol >>"
+HEADER = "Product | Dose | Remarks"
+
+
+@pytest.fixture
+def read_pdf(page, page_station):
+    """Returns a function from a PDF, or the HTML to print, to the lines of each page."""
+    open_page(page, page_station.replicas[0])
+
+    def read_lines(source):
+        content = print_html(page, source) if isinstance(source, str) else source
+        return [text.splitlines() for text in read_with_page(page, "a.pdf", content).pages]
+
+    return read_lines
+
+
+def make_formula_pdf(texts, rule):
+    """Each character of /F2 is 6 pt wide, and /F3 is Symbol. `rule` is a rectangle."""
+    operators = " ".join(f"/{font} 10 Tf 1 0 0 1 {x} {y} Tm ({t}) Tj" for font, x, y, t in texts)
+    return make_pdf([f"{operators} ET {rule} re f BT".encode()], other_objects=[SYMBOL_FONT])
+
+
+def format_table(*rows, style="break-after:page"):
+    cells = ("".join(f"<td width=90>{text}" for text in row.split("|")) for row in rows)
+    body = "<tr>".join(cells)
+    return f"<table border cellspacing=0 style='{style};font-size:9px'><tr>{body}</table>"
+
+
+def test_radical_encloses_the_text_under_its_bar(read_pdf):
+    texts = [("F2", 50, 700, "Use"), ("F3", 74, 708, r"\326"), ("F2", 79.5, 700, "9+7+2 m")]
+    assert read_pdf(make_formula_pdf(texts, "79.5 708 18 0.4")) == [["Use √(9+7)+2 m"]]
+
+
+def test_displayed_fraction_is_one_value_and_a_sum_is_none(read_pdf):
+    texts = [("F2", 50, 730, "Urea"), ("F2", 100, 707, "120"), ("F2", 103, 693, "46")]
+    assert read_pdf(make_formula_pdf(texts, "100 702.5 18 0.4")) == [["Urea", "120/46"]]
+    assert read_pdf(make_formula_pdf(texts, "100 705 18 0.4")) == [["Urea", "120", "46"]]
+
+
+def test_exponent_that_may_be_the_only_reference_of_a_note_is_marked(read_pdf):
+    note = "<p><sup>2</sup>Half in dry years"
+    [lines] = read_pdf(f"<p>Use 10<sup>2</sup> kg{note}")
+    assert lines[0] == "Use 10^2[unreadable: exponent or footnote] kg"
+    [lines] = read_pdf(f"<p>Use 10<sup>2</sup> kg of lime<sup>2</sup>{note}")
+    assert lines[0] == "Use 10^2 kg of lime[footnote 2]"
+
+
+def test_sections_side_by_side_keep_their_headings(read_pdf):
+    prose = "Use {} kg of urea per hectare at sowing and never apply any more of it in one season."
+    for bodies, texts in (
+        ([prose.format(120), prose.format(20)],) * 2,
+        (
+            [format_table("Stage|N", f"Sowing|{dose}", style="") for dose in (120, 20)],
+            [f"Stage | N Sowing | {dose}" for dose in (120, 20)],
+        ),
+    ):
+        sections = (
+            f"<div style=flex:1><b>{crop}</b><div>{body}</div></div>"
+            for crop, body in zip(("Maize", "Beans"), bodies, strict=True)
+        )
+        [lines] = read_pdf(f"<div style='display:flex;gap:30px'>{''.join(sections)}</div>")
+        assert " ".join(lines) == f"Maize {texts[0]} Beans {texts[1]}"
+
+
+@pytest.mark.parametrize(
+    ("next_rows", "expected_last_row", "expected_first_row"),
+    [
+        (["||not in bloom"], *["Oil | 2 kg | Any time but not in bloom"] * 2),
+        ([HEADER, "||not in bloom"], *["Oil | 2 kg | Any time but not in bloom"] * 2),
+        (["||Not May"], "Oil | 2 kg | Any time but [rows unclear]", "| | Not May [rows unclear]"),
+        (["Neem|4 L|Nursery"], "Oil | 2 kg | Any time but", "Neem | 4 L | Nursery"),
+    ],
+)
+def test_next_page_has_the_header_and_the_whole_row(
+    read_pdf, next_rows, expected_last_row, expected_first_row
+):
+    html = format_table(HEADER, "Oil|2 kg|Any time but") + format_table(
+        *next_rows, "Soap|9 kg|Dusk"
+    )
+    assert read_pdf(html) == [
+        [HEADER, expected_last_row],
+        [HEADER, expected_first_row, "Soap | 9 kg | Dusk"],
+    ]
