@@ -81,8 +81,8 @@ std::string JoinRows(const std::vector<const TableRow*>& rows) {
 
 class PassagePacker {
  public:
-  void AddRow(const TableRow& row) {
-    context_.AddRow(row);
+  void AddRow(const TableRow& row, std::span<const TableRow> next_rows) {
+    context_.AddRow(row, next_rows);
     if (row.cells.size() < 2) {
       prose_ += (prose_.empty() ? "" : "\n") + row.text;
       return;
@@ -134,7 +134,7 @@ class PassagePacker {
     return false;
   }
 
-  // Each passage of the row starts with its first cell.
+  // Each passage of the row starts with its first cell, after the titles if they fit.
   void AppendLabeledCells(const TableRow& row) {
     const auto format_label = [&](size_t index) {
       const std::string heading = context_.FormatHeading(row, index);
@@ -147,12 +147,18 @@ class PassagePacker {
     }
     std::string name = format_label(0) + std::string(TruncateUtf8(row.cells[0], kMaxLabelBytes));
     if (!name.empty()) name += "\n";
+    std::vector<const TableRow*> title_rows = context_.ListRows(row, /*includes_titles=*/true);
+    std::erase_if(title_rows, [](const TableRow* other) { return other->cells.size() > 1; });
+    std::string titles = JoinRows(title_rows);
+    if (titles.size() + name.size() > 2 * kMaxLabelBytes) titles.clear();
+    name.insert(0, titles);
     ClosePassage();
     for (size_t index = 0; index < row.cells.size(); ++index) {
       if (row.cells[index].empty()) continue;
       const std::string line = format_label(index) + row.cells[index];
       if (line.size() > GetFreeBytes()) ClosePassage();
-      AppendProse((text_.empty() && index > 0 ? name : "") + line, name + format_label(index));
+      const std::string& start = index > 0 ? name : titles;
+      AppendProse((text_.empty() ? start : "") + line, name + format_label(index));
     }
     ClosePassage();
   }
@@ -200,7 +206,8 @@ std::vector<std::string> PackPassages(std::span<const TableRow> rows) {
     return {text};
   }
   PassagePacker packer;
-  for (const TableRow& row : rows) packer.AddRow(row);
+  for (size_t index = 0; index < rows.size(); ++index)
+    packer.AddRow(rows[index], rows.subspan(index + 1));
   return packer.TakePassages();
 }
 

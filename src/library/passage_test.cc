@@ -80,6 +80,30 @@ TEST(SplitTableTest, LongRowBecomesLabeledCells) {
               AllOf(HasSubstr("Product: Copper\nNote: "), HasSubstr("\nDose (g/ha): 250")));
 }
 
+TEST(SplitTableTest, RowOfTextIsNoHeadingOfLaterRows) {
+  const std::string long_row = "Cutworm," + RepeatText("Stems are cut. ", 60) + ",Do not spray\n";
+  for (const std::string& symptom : {std::string("Curled leaves"), RepeatText("Curled. ", 30)}) {
+    const std::string first_rows =
+        fmt::format("Pest,Symptom,Control\nAphid,{0},Use soap\nMite,{0},Use oil\n", symptom);
+    const std::string text_rows = RepeatText("Thrips,Silver leaves,Use traps\n", 40);
+    EXPECT_THAT(FindPassage(SplitTable(first_rows + text_rows + "Rat,Holes,Keep a cat"), "Rat"),
+                ::testing::StartsWith("Pest,Symptom,Control\nThrips"));
+    for (const std::string last_row : {"", "Slug,Slime,5 traps"}) {
+      EXPECT_THAT(FindPassage(SplitTable(first_rows + long_row + last_row), "Do not spray"),
+                  AllOf(HasSubstr("Pest: Cutworm\n"), HasSubstr("Control: Do not spray")));
+    }
+  }
+  const std::string units = "Product,Dose,Interval\nUnits,g/ha,days\nCopper,n/a,n/a\n";
+  EXPECT_THAT(FindPassage(SplitTable(units + MakeDoseRows()), "Lastcide"), HasSubstr("g/ha"));
+}
+
+TEST(SplitTableTest, EachPassageHasAllTitleLines) {
+  const std::string titles = "Doses for maize\nAll values per plant\nSource: trial\nRevised\n";
+  const std::string long_row = "Longcide," + RepeatText("Read the label. ", 60) + ",77\n";
+  const auto passages = SplitTable(titles + std::string(kDoseHeader) + MakeDoseRows() + long_row);
+  EXPECT_THAT(passages, ::testing::Each(::testing::StartsWith(titles)));
+}
+
 TEST(SplitPageTest, LongTableKeepsItsCaptionHeaderAndWholeRows) {
   for (const std::string separator : {" | ", "\t", "    "}) {
     const auto convert = [&](const std::string& csv) {

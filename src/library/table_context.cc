@@ -12,6 +12,10 @@ constexpr size_t kMaxInnerHeaderCount = 2;
 // More lines than this between two rows, or a longer one, end a table.
 constexpr size_t kMaxTitleCount = 2;
 constexpr size_t kMaxTitleBytes = 200;
+// Lines before a table that have at most this size together are all its titles.
+constexpr size_t kMaxTitleBlockBytes = 300;
+constexpr size_t kMaxUnitBytes = 40;
+constexpr size_t kMaxLookaheadRowCount = 50;
 
 // Any other word before a number may be a heading's, as in "Plot 2". document_text.js has the same
 // currencies.
@@ -77,6 +81,25 @@ bool HasQuantityHeadings(const TableRow& row, const TableRow& previous, const Ta
   return units != ListUnits(previous) || units == ListUnits(header);
 }
 
+// Whether `row` repeats or omits the first cell of `heading`, or divides one of its columns.
+bool RefinesHeading(const TableRow& row, const TableRow& heading) {
+  const auto cells = std::span(heading.cells).subspan(1);
+  return row.cells[0].empty() || row.cells[0] == heading.cells[0] ||
+         row.cells.size() > heading.cells.size() || std::ranges::count(cells, "") > 0 ||
+         std::ranges::adjacent_find(cells) != cells.end();
+}
+
+// Whether `row` may have the units of values in `next_rows`. Otherwise it is a row of text.
+bool MayHaveUnits(const TableRow& row, std::span<const TableRow> next_rows) {
+  const auto is_short = [](const std::string& cell) { return cell.size() <= kMaxUnitBytes; };
+  const auto has_values = [](const TableRow& next) {
+    return next.cells.size() > 1 && HasValues(next);
+  };
+  return std::ranges::all_of(row.cells, is_short) &&
+         std::ranges::any_of(next_rows.first(std::min(next_rows.size(), kMaxLookaheadRowCount)),
+                             has_values);
+}
+
 // Such a line only separates a header from its rows.
 bool IsRuleLine(const TableRow& row) {
   return row.text.find_first_not_of(" \t-=_+|:") == std::string::npos;
@@ -95,7 +118,7 @@ std::string_view MatchEnclosingMark(std::string_view text) {
   return {};
 }
 
-void TableContext::AddRow(const TableRow& row) {
+void TableContext::AddRow(const TableRow& row, std::span<const TableRow> next_rows) {
   has_empty_row_ |= row.follows_empty_row;
   if (IsRuleLine(row)) return;
   if (row.cells.size() < 2) {
@@ -104,7 +127,7 @@ void TableContext::AddRow(const TableRow& row) {
   }
   const bool is_separated = has_empty_row_ || !recent_lines_.empty();
   const bool is_wider = row.cells.size() > column_count_;
-  if (is_in_header_ && ExtendsHeader(row)) {
+  if (is_in_header_ && ExtendsHeader(row, next_rows)) {
     header_.insert(header_.end(), recent_lines_.begin(), recent_lines_.end());
     header_.push_back(&row);
   } else if (header_.empty() || (!HasValues(row) && is_wider) ||
@@ -116,16 +139,20 @@ void TableContext::AddRow(const TableRow& row) {
   column_count_ = std::max(column_count_, row.cells.size());
   previous_row_ = &row;
   recent_lines_.clear();
+  recent_line_bytes_ = 0;
   has_empty_row_ = false;
 }
 
 void TableContext::AddSingleCell(const TableRow& row) {
   recent_lines_.push_back(&row);
+  recent_line_bytes_ += row.text.size() + 1;
   if (recent_lines_.size() <= kMaxTitleCount && row.text.size() <= kMaxTitleBytes) return;
   header_.clear();
   is_in_header_ = false;
-  // Only the last line of prose can be a caption.
-  recent_lines_.assign(row.text.size() <= kMaxTitleBytes ? 1 : 0, &row);
+  if (recent_line_bytes_ <= kMaxTitleBlockBytes) return;
+  // Only the last lines of prose can be a caption.
+  const size_t kept_count = row.text.size() <= kMaxTitleBytes ? kMaxTitleCount : 0;
+  while (recent_lines_.size() > kept_count) recent_lines_.erase(recent_lines_.begin());
 }
 
 void TableContext::StartTable(const TableRow& row) {
@@ -137,10 +164,11 @@ void TableContext::StartTable(const TableRow& row) {
 }
 
 // A title of two cells is narrower than the header below it, and a row of units has no values.
-bool TableContext::ExtendsHeader(const TableRow& row) const {
+bool TableContext::ExtendsHeader(const TableRow& row, std::span<const TableRow> next_rows) const {
   if (header_.size() >= kMaxHeaderRowCount) return false;
   if (row.cells.size() > column_count_ && HasOnlyYears(row)) return true;
-  return !HasValues(row) && !HasValues(*previous_row_) && !has_empty_row_;
+  return !HasValues(row) && !HasValues(*previous_row_) && !has_empty_row_ &&
+         (RefinesHeading(row, *header_[0]) || MayHaveUnits(row, next_rows));
 }
 
 // An uncertain header is repeated after the table's own, which is right in both cases.
@@ -175,7 +203,9 @@ std::vector<const TableRow*> TableContext::ListRows(const TableRow& row,
 std::string TableContext::FormatHeading(const TableRow& row, size_t index) const {
   std::string heading;
   for (const TableRow* other : ListRows(row, /*includes_titles=*/false)) {
-    if (index < other->cells.size() && !other->cells[index].empty())
+    // A row that may be one of the body must not label the text of another.
+    const bool is_heading = IsValueCell(row.cells[index]) || RefinesHeading(*other, *header_[0]);
+    if (is_heading && index < other->cells.size() && !other->cells[index].empty())
       heading += (heading.empty() ? "" : " ") + other->cells[index];
   }
   return heading;

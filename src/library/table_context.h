@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,8 +22,8 @@ struct TableRow {
 // one: the title and header of its own table, and the latest subheading.
 class TableContext {
  public:
-  // The context keeps a pointer to `row`.
-  void AddRow(const TableRow& row);
+  // The context keeps a pointer to `row`, which `next_rows` follow in the document.
+  void AddRow(const TableRow& row, std::span<const TableRow> next_rows);
 
   // Returns the rows that precede and explain `row`, which is the last one added.
   std::vector<const TableRow*> ListRows(const TableRow& row, bool includes_titles) const;
@@ -32,7 +33,7 @@ class TableContext {
  private:
   void AddSingleCell(const TableRow& row);
   void StartTable(const TableRow& row);
-  bool ExtendsHeader(const TableRow& row) const;
+  bool ExtendsHeader(const TableRow& row, std::span<const TableRow> next_rows) const;
   void AddBodyRow(const TableRow& row);
 
   std::vector<const TableRow*> titles_;
@@ -41,6 +42,7 @@ class TableContext {
   std::vector<const TableRow*> inner_headers_;
   std::vector<const TableRow*> recent_lines_;  // Those of one cell since the last row of several.
   const TableRow* previous_row_ = nullptr;     // Of several cells.
+  size_t recent_line_bytes_ = 0;  // Also of the lines that `recent_lines_` has dropped.
   size_t column_count_ = 0;
   bool is_in_header_ = false;
   bool has_empty_row_ = false;  // Since `previous_row_`.
