@@ -7,6 +7,8 @@ import {BoxIndex, containsPoint, getCenter, getHeight, getWidth, uniteBoxes} fro
 // These distances are in font sizes.
 const MAX_HIGHLIGHT_HEIGHT = 1.7;
 const MAX_HIGHLIGHT_MARGIN = 0.6;
+const MAX_BADGE_HEIGHT = 2.2;
+const MAX_BADGE_MARGIN = 3;
 const DEFAULT_HIGHLIGHT_COLOR = [255, 255, 0];
 
 const getFontKey = ({fontName, size}) => `${fontName} ${size.toFixed(1)}`;
@@ -29,10 +31,13 @@ export function applyColors(glyphs, areas, annotations, transform) {
   }
   const fills = areas.filter(({kind, color, isFilled, annotationId}) => kind !== "image" && isFilled && color && !annotationId).map((area) => ({...area, glyphs: listGlyphs(area)}));
   const fitsText = (fill) => getHeight(fill) < MAX_HIGHLIGHT_HEIGHT * fill.glyphs[0].size && getWidth(fill) < getWidth(uniteBoxes(fill.glyphs)) + MAX_HIGHLIGHT_MARGIN * fill.glyphs[0].size;
+  // A badge has round corners, so it is no cell.
+  const isBadge = (fill) => fill.kind === "shape" && getHeight(fill) < MAX_BADGE_HEIGHT * fill.glyphs[0].size && getWidth(fill) < getWidth(uniteBoxes(fill.glyphs)) + MAX_BADGE_MARGIN * fill.glyphs[0].size;
   // The widest text of a column can fill its cell, but the other cells of that color have more room.
   const cellColors = new Set(fills.filter((fill) => fill.glyphs.length > 0 && !fitsText(fill)).map(({color}) => String(color)));
-  return fills.flatMap(({left, top, right, bottom, kind, order, color, glyphs: coveredGlyphs}) => {
-    const isHighlight = coveredGlyphs.length > 0 && !cellColors.has(String(color));
+  return fills.flatMap((fill) => {
+    const {left, top, right, bottom, kind, order, color, glyphs: coveredGlyphs} = fill;
+    const isHighlight = coveredGlyphs.length > 0 && (!cellColors.has(String(color)) || isBadge(fill));
     if (isHighlight) for (const glyph of coveredGlyphs) glyph.shading = getHighlightName(color);
     return isHighlight || kind !== "rectangle" ? [] : [{left, top, right, bottom, order, shading: getShadingName(color)}];
   });

@@ -14,6 +14,7 @@ const MAX_SPACER_WIDTH = 9;
 const MAX_CELL_COUNT = 20_000;
 // In font sizes.
 const MAX_CELL_LINE_DISTANCE = 1.4;
+const MAX_HEADER_DISTANCE = 0.8;
 
 const listFragments = (lines) => lines.flatMap(({fragments}) => fragments);
 
@@ -72,11 +73,13 @@ function mergeCells({xs, ys}) {
 
 // Returns the lines of a merged cell that belong to its `row` and `column`. It is several cells without borders if
 // its text is spread over its columns or rows, and otherwise its text applies to all of them.
-function selectCellLines(cell, row, column, {xs, ys}) {
+function selectCellLines(cell, row, column, {xs, ys}, chunks) {
   const findColumn = (fragment) => findInterval(xs, getCenter(fragment)[0]);
   const findRow = ({baseline, size}) => findInterval(ys, baseline - 0.3 * size);
   const rowGroups = groupAdjacent(cell.lines, findRow);
-  const areApart = (above, below) => below.baseline - above.baseline > MAX_CELL_LINE_DISTANCE * below.size || [above, below].every((line) => isValue(line.fragments[0]));
+  // The lines of one cell are painted without another cell's text between them.
+  const isInterrupted = (above, below) => chunks.some((chunk) => !chunk.isOverlay && chunk.order > above.fragments[0].order && chunk.order < below.fragments[0].order && !cell.chunks.includes(chunk));
+  const areApart = (above, below) => below.baseline - above.baseline > MAX_CELL_LINE_DISTANCE * below.size || [above, below].every((line) => isValue(line.fragments[0])) || isInterrupted(above, below);
   const hasRows = rowGroups.length > 1 && rowGroups.slice(1).every((group, index) => areApart(rowGroups[index].at(-1), group[0]));
   const hasColumns = cell.lines.some(({fragments}) => new Set(fragments.map(findColumn)).size > 1);
   const lines = cell.lines.filter((line) => !hasRows || findRow(line) === row);
@@ -105,14 +108,14 @@ function splitBand(cells, isBody, page) {
   });
 }
 
-// A word processor breaks a number that is wider than its cell. Sets `freeWidth`, the room in its cell, for a
-// fragment of one word.
+// A word processor breaks a number that is wider than its cell. Sets `freeWidth`, the room in its cell, and
+// `spansColumns` for each fragment.
 function detectFilledCells(cells, {xs}) {
   const entries = cells.flatMap(({lines, columns}) => {
-    return listFragments(lines).map((fragment) => ({fragment, left: fragment.left - xs[columns[0]].max, right: xs[columns.at(-1) + 1].min - fragment.right}));
+    return listFragments(lines).map((fragment) => ({fragment, spansColumns: columns.length > 1, left: fragment.left - xs[columns[0]].max, right: xs[columns.at(-1) + 1].min - fragment.right}));
   });
   const padding = entries.reduce((min, {left, right}) => Math.min(min, left, right), Infinity);
-  for (const {fragment, left, right} of entries) if (!fragment.glyphs.some(({isSeparator}) => isSeparator)) fragment.freeWidth = left + right - 2 * padding;
+  for (const {fragment, spansColumns, left, right} of entries) Object.assign(fragment, {spansColumns, freeWidth: left + right - 2 * padding});
 }
 
 // Whether `chunk` is the mark for rectangles that are only the shading of empty cells.
@@ -131,7 +134,7 @@ function buildGridTable(grid, chunks, page) {
   const distinctCells = [...new Set(cells.flat())];
   for (const cell of distinctCells) cell.lines = listLines(cell.chunks, page);
   detectFilledCells(distinctCells, grid);
-  const bands = cells.map((rowCells, row) => rowCells.map((cell, column) => selectCellLines(cell, row, column, grid)));
+  const bands = cells.map((rowCells, row) => rowCells.map((cell, column) => selectCellLines(cell, row, column, grid, chunks)));
   const hasInnerColumns = (lines) => lines.filter(({fragments}) => fragments.length > 1).length > 1;
   const innerColumnCount = (column) => bands.flatMap((band) => band[column]).filter(({fragments}) => fragments.length > 1).length;
   const hasBorderlessColumns = grid.xs.slice(1).some((_, column) => innerColumnCount(column) > Math.max(bands.length / 2, 1));
@@ -155,6 +158,18 @@ function buildGridTable(grid, chunks, page) {
   return {columns, rows};
 }
 
+// Whether the borders enclose only a part of their table. Its first or last column is then painted between the
+// `innerChunks`, or its header stands directly on the top border.
+function isPartialGrid(grid, innerChunks, outerChunks, page) {
+  const orders = innerChunks.filter(({isOverlay}) => !isOverlay).map(({order}) => order).sort((a, b) => a - b);
+  const printedChunks = outerChunks.filter(({isOverlay}) => !isOverlay);
+  const isOuterCell = (chunk) => chunk.order > orders[0] && chunk.order < orders.at(-1) && chunk.baseline > grid.top && chunk.top < grid.bottom;
+  const isAbove = (chunk) => chunk.baseline < grid.top && grid.top - chunk.baseline < MAX_HEADER_DISTANCE * chunk.size && chunk.left > grid.left && chunk.right < grid.right;
+  const headings = listFragments(listLines(printedChunks.filter(isAbove), page));
+  const isInOneColumn = ({left, right}) => findInterval(grid.xs, left) === findInterval(grid.xs, right);
+  return printedChunks.some(isOuterCell) || (headings.length >= Math.max(grid.xs.length - 2, 2) && headings.every(isInOneColumn));
+}
+
 // Returns the `tables`, each also a box with an `order`, and the `chunks` outside them. A grid within another one's
 // cell is a part of that cell.
 export function extractGrids(chunks, rules, page) {
@@ -164,11 +179,12 @@ export function extractGrids(chunks, rules, page) {
   for (const grid of grids.sort((a, b) => getWidth(b) * getHeight(b) - getWidth(a) * getHeight(a))) {
     const isInside = (chunk) => containsPoint(grid, getCenter(chunk));
     const innerChunks = otherChunks.filter(isInside);
-    const table = innerChunks.length > 1 && buildGridTable(grid, innerChunks, page);
+    const outerChunks = otherChunks.filter((chunk) => !isInside(chunk));
+    const table = innerChunks.length > 1 && !isPartialGrid(grid, innerChunks, outerChunks, page) && buildGridTable(grid, innerChunks, page);
     if (!table) continue;
     const {left, top, right, bottom} = grid;
     tables.push({...table, left, top, right, bottom, order: innerChunks[0].order});
-    otherChunks = otherChunks.filter((chunk) => !isInside(chunk));
+    otherChunks = outerChunks;
   }
   return {tables, chunks: otherChunks};
 }

@@ -14,7 +14,10 @@ const HARMLESS_WARNING = new RegExp(
 const MIN_ZEROED_SECTOR_BYTES = 256;
 const ADLER_MODULUS = 65521;
 const UNKNOWN_GLYPH_WIDTH = 0.5;
-const TEX_CHARACTERS = {16: "“", 17: "”", 21: "–", 22: "—", 27: "ff", 28: "fi", 29: "fl", 30: "ffi", 31: "ffl", 136: "•"};
+const TEX_CHARACTERS = {16: "“", 17: "”", 21: "–", 22: "—", 27: "ff", 28: "fi", 29: "fl", 30: "ffi", 31: "ffl", 189: "¡", 190: "¿", 191: "£", 215: "Œ", 247: "œ", 255: "ß"};
+// The codes that TeX's symbol encoding TS1 has, and those of them that mean the same in Latin-1.
+const TEX_SYMBOL_CODE = /[\0-\x0d\x12\x15-\x20$'*,-9<=>MOW[\]^_`b-dl-n~-\xbf\xd6\xf6]/;
+const TEX_COMMON_CODE = /[$'*,-9MOb-dl-n\xa2-\xaa\xac\xae-\xb7\xb9\xba\xbc-\xbe]/;
 // The predefined CMaps whose character codes are Unicode, and those from a collection's glyphs to Unicode.
 const UNICODE_CMAP_NAME = /^Uni\w+-UCS2-H$|^Uni\w+-UTF16-H$/;
 const COLLECTION_CMAP_NAME = /^Adobe-\w+-UCS2$/;
@@ -106,6 +109,14 @@ function installDamageHooks() {
   };
 }
 
+// A bitmap font does not name its encoding. It is one of text, T1, only if it has a code that TS1 lacks.
+function findTexCharacter(font, code) {
+  font.isTexText ??= Object.keys(font.differences).some((key) => font.differences[key] === `a${key}` && !TEX_SYMBOL_CODE.test(String.fromCharCode(key)));
+  const character = String.fromCharCode(code);
+  if (font.isTexText) return TEX_CHARACTERS[code] ?? (code >= 128 && code < 192 ? "\ufffd" : character);
+  return code === 136 ? "•" : TEX_COMMON_CODE.test(character) ? character : "\ufffd";
+}
+
 // Returns U+FFFD where PDF.js would take a glyph's code for its character.
 function findGlyphText(font, {originalCharCode: code, unicode}) {
   if (UNICODE_CMAP_NAME.test(font.cMap?.name)) return String.fromCharCode(code);
@@ -115,7 +126,7 @@ function findGlyphText(font, {originalCharCode: code, unicode}) {
   }
   if (!font.toUnicode.has(code)) {
     // TeX names a glyph of a bitmap font by its code.
-    if (font.differences[code] === `a${code}`) return TEX_CHARACTERS[code] ?? unicode;
+    if (font.differences[code] === `a${code}`) return findTexCharacter(font, code);
     if (font.composite || font.differences[code]) return "\ufffd";
   }
   const isSymbolCode = /^[\uf020-\uf0ff]$/.test(unicode) || (/wingdings|webdings/i.test(font.name) && /^[!-\xff]$/.test(unicode));

@@ -30,7 +30,7 @@ async function readPage(page, layers, context) {
   const viewport = page.getViewport({scale: 1});
   const content = removeDecorations(interpretPage(await page.getOperatorList(), viewport, layers), annotations);
   const shownGlyphs = selectShownGlyphs(content);
-  const rules = applyUnderlinedSigns(shownGlyphs, applyStrikes(shownGlyphs, content.rules));
+  const rules = applyUnderlinedSigns(shownGlyphs, applyStrikes(shownGlyphs, content));
   const {glyphs, labels, comments} = applyAnnotations(shownGlyphs, content.glyphs, annotations, viewport.transform);
   if (!hasReadableText([...glyphs, ...labels], content.areas, viewport)) return null;
   const pictures = listPictures(content.areas, shownGlyphs, {left: 0, top: 0, right: viewport.width, bottom: viewport.height});

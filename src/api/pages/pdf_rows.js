@@ -19,6 +19,13 @@ const MIN_WRAPPED_WORD_COUNT = 3;
 const continuesPhrase = (above, below) => /^[\p{Ll}(]/u.test(below.text) || /[,/&-]$/.test(above.text);
 const measureDistance = (above, below) => (below.baseline - above.baseline) / Math.max(above.size, below.size);
 const listFragments = (lines) => lines.flatMap(({fragments}) => fragments);
+const isOneWord = ({glyphs}) => !glyphs.some(({isSeparator}) => isSeparator);
+
+// Whether `below` is another item in a cell with borders: its first word would have fitted beside `above`.
+function startsItem(above, below) {
+  const wordEnd = below.glyphs.find(({isSeparator}) => isSeparator)?.left ?? below.right;
+  return !above.spansColumns && above.freeWidth > wordEnd - below.left + 2 * below.size && below.baseline > above.baseline + 1 && !continuesPhrase(above, below) && !isValue(below) && !/[\d:;.]$/.test(above.text);
+}
 
 export function createRow(lines, isUnclear = false) {
   const cells = clusterHorizontally(listFragments(lines)).map(({left, right, members}) => {
@@ -28,13 +35,13 @@ export function createRow(lines, isUnclear = false) {
 }
 
 // Joins the lines of a cell, which may have several fragments each. Numbers of two lines must not become one.
-function joinCellLines(fragments, isList) {
+function joinCellLines(fragments, isList, hasValue) {
   const separate = (above, below) => {
     const continuesNumber = /\d/.test(above.text) && /[\d.,−–-]/.test(above.glyphs.at(-1).text) && /^[-−–+.,]?\d|^[.,]$/.test(below.glyphs.slice(0, 2).map(({text}) => text).join(""));
-    if (continuesNumber && above.freeWidth < getWidth(below.glyphs[0]) + MAX_PADDING_ERROR_POINTS) return ` ${markUnreadable("number that may continue in the next line")} `;
+    if (continuesNumber && isOneWord(above) && above.freeWidth < getWidth(below.glyphs[0]) + MAX_PADDING_ERROR_POINTS) return ` ${markUnreadable("number that may continue in the next line")} `;
     if (/\d[.,]?$/.test(above.text) && /^[-−+.,]?\d/.test(below.text)) return "; ";
     const isItem = isValue(below) ? /\d/.test(above.text) : !/\d$/.test(above.text) && !continuesPhrase(above, below);
-    return isList && isItem && !/[,;]$/.test(above.text) ? "; " : " ";
+    return (isList && isItem && !/[,;]$/.test(above.text)) || (hasValue && startsItem(above, below)) ? "; " : " ";
   };
   const hasCommonColor = Boolean(findCommonColor(fragments));
   return fragments.map((fragment, index) => (index > 0 ? separate(fragments[index - 1], fragment) : "") + labelColors(fragment.text, hasCommonColor ? {} : fragment)).join("");
@@ -47,8 +54,11 @@ export function formatCells(cells) {
   const isList = cells.some(isValueList);
   const countItems = (fragments) => joinCellLines(fragments, true).split("; ").length;
   const counts = cells.filter((fragments, index) => isValueList(fragments) || index === 0).map(countItems).filter((count) => count > 1);
-  const hasUnpairedValue = countItems(cells[0]) > 1 && cells.some((fragments) => fragments.length === 1 && isValue(fragments[0]) && !fragments[0].spansRows);
-  return {texts: cells.map((fragments) => joinCellLines(fragments, isList)), isUnclear: isList && (new Set(counts).size > 1 || hasUnpairedValue)};
+  const loneValues = cells.filter((fragments) => fragments.length === 1 && isValue(fragments[0]) && !fragments[0].spansRows).flat();
+  const laterItems = cells.flatMap((fragments) => fragments.filter((fragment, index) => index > 0 && startsItem(fragments[index - 1], fragment)));
+  const hasValueOfOneItem = laterItems.some((item) => loneValues.some(({baseline}) => Math.abs(baseline - item.baseline) < 1));
+  const isUnclear = hasValueOfOneItem || (isList && (new Set(counts).size > 1 || (countItems(cells[0]) > 1 && loneValues.length > 0)));
+  return {texts: cells.map((fragments) => joinCellLines(fragments, isList, loneValues.length > 0)), isUnclear};
 }
 
 // Whether `lines`, which are painted column by column, are rows of their own.

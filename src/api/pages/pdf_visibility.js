@@ -1,5 +1,6 @@
 // Decides which of the painted glyphs a viewer shows, which are struck out, and which graphics are pictures.
 
+import {getTextColorName, labelColors} from "./document_colors.js";
 import {UNDERLINED_SIGNS, markUnreadable} from "./document_text.js";
 import {BoxIndex, containsPoint, getCenter, getHeight, getWidth, listConnectedBoxes, uniteBoxes} from "./pdf_geometry.js";
 
@@ -8,6 +9,7 @@ const MAX_INVISIBLE_COLOR_DIFFERENCE = 8;
 // These distances are in font sizes.
 const MAX_OVERPRINT_OFFSET = 0.12;
 const MAX_STRIKE_OVERHANG = 1.5;
+const MAX_STRIKE_THICKNESS = 0.5;
 // In heights of a digit, from its middle.
 const MAX_STRIKE_OFFSET = 0.36;
 // These sizes are in points.
@@ -15,6 +17,8 @@ const MAX_SHAPE_DISTANCE = 3;
 const MAX_UNDERLINE_DISTANCE = 4;
 const MIN_BULLET_SIZE = 2;
 const MAX_BULLET_SIZE = 8;
+const MAX_BULLET_INDENT = 30;
+const MAX_DOT_SIZE = 3;
 const MAX_LOGO_HEIGHT = 90;
 // An image with this much text on it, by area, is a background.
 const MIN_BACKGROUND_TEXT_FRACTION = 0.02;
@@ -77,9 +81,10 @@ export function selectShownGlyphs({glyphs, areas}) {
 
 // Sets `isStruck` for the glyphs that a rule crosses lengthwise, and returns the other rules. A rule that is much
 // longer than its text and lies behind it is a chart's grid line.
-export function applyStrikes(glyphs, rules) {
+export function applyStrikes(glyphs, {rules, areas}) {
   const index = new BoxIndex(glyphs.filter((glyph) => !isBlank(glyph)));
-  return rules.filter((rule) => {
+  // Returns whether `rule` has struck out a glyph.
+  const tryStrike = (rule) => {
     const isHorizontal = getWidth(rule) >= getHeight(rule);
     const [along, across, getLength, getThickness] = isHorizontal ? [0, 1, getWidth, getHeight] : [1, 0, getHeight, getWidth];
     const center = getCenter(rule);
@@ -89,11 +94,17 @@ export function applyStrikes(glyphs, rules) {
       return isParallel && offsets[along] <= getLength(rule) / 2 && offsets[across] <= MAX_STRIKE_OFFSET * getThickness(glyph);
     });
     const first = crossedGlyphs.find(({text}) => /[\p{L}\p{N}\ufffd]/u.test(text));
-    if (!first || getLength(rule) < 0.25 * first.size || (hasSameColor(rule.color, WHITE) && !hasSameColor(first.color, WHITE))) return true;
-    if (rule.order < first.order && getLength(rule) > getLength(uniteBoxes(crossedGlyphs)) + 2 * MAX_STRIKE_OVERHANG * first.size) return true;
+    if (!first || getLength(rule) < 0.25 * first.size || (hasSameColor(rule.color, WHITE) && !hasSameColor(first.color, WHITE))) return false;
+    if (rule.order < first.order && getLength(rule) > getLength(uniteBoxes(crossedGlyphs)) + 2 * MAX_STRIKE_OVERHANG * first.size) return false;
+    if (getThickness(rule) > Math.max(MAX_STRIKE_THICKNESS * first.size, MAX_DOT_SIZE + 1) || (rule.kind === "rectangle" && rule.order < first.order)) return false;
     for (const glyph of crossedGlyphs) glyph.isStruck = true;
-    return false;
-  });
+    return true;
+  };
+  // A dotted line consists of rules, and a wavy one is a rectangle with a pattern.
+  const dots = rules.filter((rule) => Math.max(getWidth(rule), getHeight(rule)) <= MAX_DOT_SIZE);
+  const dottedLines = listConnectedBoxes(dots, MAX_SHAPE_DISTANCE).filter(({length}) => length > 1).map((members) => ({...members[0], ...uniteBoxes(members)}));
+  [...dottedLines, ...areas.filter(({kind, color}) => kind === "rectangle" && !color)].forEach(tryStrike);
+  return rules.filter((rule) => !tryStrike(rule));
 }
 
 // Replaces a sign that has an underline of its own, as people type ±, and returns the other rules.
@@ -134,6 +145,15 @@ function isLogo(box, pageBox, textBox, glyphIndex) {
   return isSmall && box.top <= Math.min(textBox.top + 12, 1.5 * margin);
 }
 
+// Gives each of `dots` its `text`. A bullet's color means nothing if its item or every other bullet has it.
+function labelDots(dots, glyphIndex) {
+  const hasOneColor = dots.every(({textColor}) => textColor === dots[0].textColor);
+  for (const dot of dots) {
+    const isDecoration = glyphIndex.findBoxes({...dot, right: dot.right + MAX_BULLET_INDENT}).some(({color}) => hasOneColor || getTextColorName(color) === dot.textColor);
+    dot.text = labelColors(dot.isFilled ? "•" : "◦", isDecoration ? {} : dot);
+  }
+}
+
 // Returns a box with a `text` for each image or drawing that is no background. Only a logo's text has no notice.
 // It has `rectangles` if it consists only of those.
 export function listPictures(areas, glyphs, pageBox) {
@@ -141,13 +161,16 @@ export function listPictures(areas, glyphs, pageBox) {
   const glyphIndex = new BoxIndex(inkedGlyphs);
   const textBox = uniteBoxes(inkedGlyphs);
   const parts = areas.filter((area) => area.kind !== "rectangle" && !hasSameColor(area.color, WHITE) && !isBackground(area, glyphIndex, pageBox));
-  return listConnectedBoxes([...parts, ...listBars(areas, glyphIndex, textBox)], MAX_SHAPE_DISTANCE).flatMap((members) => {
+  const pictures = listConnectedBoxes([...parts, ...listBars(areas, glyphIndex, textBox)], MAX_SHAPE_DISTANCE).flatMap((members) => {
     const box = {...uniteBoxes(members), order: members[0].order};
     const [minSize, maxSize] = [Math.min, Math.max].map((select) => select(getWidth(box), getHeight(box)));
     if (maxSize < MIN_BULLET_SIZE) return [];
     const isBullet = maxSize <= MAX_BULLET_SIZE && minSize > 0.9 * maxSize && glyphIndex.findBoxes(box).length === 0;
-    if (isBullet) return [{...box, text: "•"}];
+    const fill = members.findLast(({isFilled}) => isFilled);
+    if (isBullet) return [{...box, isDot: true, isFilled: Boolean(fill), textColor: getTextColorName((fill ?? members[0]).color)}];
     const rectangles = members.every(({kind}) => kind === "rectangle") ? members : undefined;
     return [{...box, rectangles, text: isLogo(box, pageBox, textBox, glyphIndex) ? "[picture]" : markUnreadable("picture")}];
   });
+  labelDots(pictures.filter(({isDot}) => isDot), glyphIndex);
+  return pictures;
 }
