@@ -2,10 +2,9 @@
 
 import pytest
 from page_support import open_page
-from test_pdf_text import print_html
 
 from document_files import make_pdf
-from document_readers import read_with_page
+from document_readers import print_html, read_with_page
 
 pytestmark = pytest.mark.xdist_group("pdf_flow")
 

@@ -2,10 +2,9 @@
 
 import pytest
 from page_support import open_page
-from test_pdf_text import print_html
 
 from document_files import make_pdf, make_pdf_stream
-from document_readers import read_with_both
+from document_readers import print_html, read_with_both
 
 pytestmark = pytest.mark.xdist_group("pdf_graphics")
 

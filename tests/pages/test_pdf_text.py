@@ -6,7 +6,7 @@ import pytest
 from page_support import open_page
 
 from document_files import IMAGE_OPERATORS, make_pdf, make_pdf_stream
-from document_readers import read_with_both, read_with_page
+from document_readers import print_html, read_with_both, read_with_page
 from pdf_generator import (
     format_html,
     format_operators,
@@ -256,14 +256,6 @@ HTML_CASES = {
 def chat_page(page, page_station):
     open_page(page, page_station.replicas[0])
     return page
-
-
-def print_html(page, html):
-    printer = page.context.new_page()
-    printer.set_content(html)
-    content = printer.pdf(print_background=True)
-    printer.close()
-    return content
 
 
 def test_each_construct_arrives_or_is_marked(chat_page, tmp_path):

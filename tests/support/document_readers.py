@@ -61,6 +61,14 @@ def list_stored_passages(directory):
     return passages
 
 
+def print_html(page, html):
+    printer = page.context.new_page()
+    printer.set_content(html)
+    content = printer.pdf(print_background=True)
+    printer.close()
+    return content
+
+
 def read_with_page(page, name, content):
     text, description = page.evaluate(READ_FILE_SCRIPT, [name, base64.b64encode(content).decode()])
     pages = re.split(r"^\[Page \d+\]$", text, flags=re.MULTILINE)
