@@ -46,4 +46,4 @@ Four layouts had remained as expected failures in `tests/pages/test_estimated_la
 
 - **Wrong guess.** Any phrase among values was first taken for a merged cell. `at most 9 kg` beside an empty cell then marked 21 of 250 generated tables, where the test allows 5.
 - **Cost.** Two new marks in the 300 generated tables and 45 manuals: one for two headings that did touch, and a needless one in `3rd`.
-- **Limits.** A merged number at the top or left of its span, without borders, prints exactly like one cell beside empty ones, and arrives so. A text box of under three words stays a cell of its line. A tabbed value that wraps to the left margin joins its label. Word itself was not available.
+- **Limits.** A merged number at the top or left of its span, without borders, prints exactly like one cell beside empty ones, and arrives so; `test_left_aligned_merged_number_arrives_or_is_marked` is expected to fail. A text box of under three words stays a cell of its line. A tabbed value that wraps to the left margin joins its label. Word itself was not available.

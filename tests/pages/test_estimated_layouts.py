@@ -103,3 +103,14 @@ def test_similar_layout_without_that_meaning_has_no_label(page, page_station):
     ]:
         [text] = read_with_page(page, name, content).pages
         assert "[" not in text
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/pdf-layout-changes-meaning.md"
+)
+def test_left_aligned_merged_number_arrives_or_is_marked(page, page_station):
+    """The 5 spans two columns. Beside an empty cell, it would have the same bytes."""
+    open_page(page, page_station.replicas[0])
+    rows = [["Product", "Bud", "Fruit"], ["Oil", 1, 2], ["Soap", 5]]
+    [text] = read_with_page(page, "a.pdf", make_borderless_table(rows, [50, 140, 230])).pages
+    assert "Soap | 5 | 5" in text or has_mark(text), text
