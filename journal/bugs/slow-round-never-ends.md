@@ -1,7 +1,11 @@
-# A weight round that needs over 10 s never ends
+# A round that needed over 10 s never ended
 
 - **Found by.** An independent tester of the engine (a model), by reading. A test in virtual time showed it.
-- **How it showed.** With every device's reply delayed by 9 s, a token took 81 s. With 11 s, there was none after 600 s. The station reports a pause in both cases.
-- **Cause.** An attempt is abandoned after a fixed 10 s, and the next one starts the same work again.
-- **Not fixed.** The timeout would have to grow with each attempt at a round. Such a station needs minutes for a token of even the smallest model, and no answer is wrong.
-- **Test.** `EngineRoundsTest.KnownIssueRoundOfOverTenSecondsNeverEnds`.
+- **How it showed.** With every device's reply delayed by 9 s, a token took 81 s. With 11 s, there was none after 600 s.
+- **Cause.** An attempt was abandoned after a fixed 10 s, and the next one started the same work again. Cache rounds had the same timeout, after which their blocks counted as lost.
+- **Fix.** The timeout is twice the delay of the slowest reply to any attempt at the round, or to the last accepted weight round, between 10 and 120 s. At most the first slow round loses attempts.
+  A cache round is never repeated, but always follows a weight round. After a rejected result, more than f devices must be slow, so that liars cannot postpone the next attempt.
+- **Wrong guess.** The first version doubled the timeout after each attempt. The simulator refuted it with seed 4000000145: nine devices withheld their shares for 25 s, and a request was refused 12 s after they had healed, because the next attempt was not yet due.
+- **What remains.** A device drops the work of an abandoned attempt, so one that answers pings but needs over 10 s for its first tile never replies.
+  The station also reports a pause while a round is over 3 s old, and the refusal timeout still applies to each token.
+- **Tests.** `EngineRoundsTest.WeightRoundsOfOverTenSecondsFinish` and `CacheRoundsOfOverTenSecondsFinish`.

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "coordinator/engine/engine_fixture.h"
 
@@ -319,12 +318,36 @@ TEST_F(EngineRoundsTest, AnswersThatAreOutOfPhaseDoNotStarveAPrompt) {
   ExpectReferenceAnswers();
 }
 
-TEST_F(EngineRoundsTest, KnownIssueRoundOfOverTenSecondsNeverEnds) {
+TEST_F(EngineRoundsTest, WeightRoundsOfOverTenSecondsFinish) {
   StartStation();
   for (auto& [slot, node] : devices_) node->faults.SetConfig({.throttle = {1, 11'000, 11'000}});
   StartJob(0, "job", MakePrompt(1, 20), 1);
-  scheduler_.RunFor(seconds(200));  // The token needs 9 rounds.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answers_["job"].size(), 1), "answers_");
+  // The token needs 9 rounds, so at most one attempt may time out.
+  ASSERT_TRUE(scheduler_.RunUntil([&] { return !answers_["job"].empty(); }, seconds(115)));
+  ExpectReferenceAnswers();
+}
+
+TEST_F(EngineRoundsTest, CacheRoundsOfOverTenSecondsFinish) {
+  resident_block_count_ = 0;
+  StartStation();
+  StartJob(0, "job", MakePrompt(1, 70), 60);
+  WaitForTokens("job", 20);
+  const uint64_t cache_round_count = SumCounter(&GeneratorCounters::cache_rounds);
+  // A device that answers no ping would count as unavailable, so only the replies are delayed.
+  for (auto& [slot, node] : devices_) {
+    node->filter.should_drop = [device = node.get()](uint32_t id, const Frame& frame) {
+      proto::DeviceMessage message;
+      if (!message.ParseFromString(frame.header) || !message.has_reply()) return false;
+      device->loop.ScheduleTask(seconds(11), [=] { device->transport->SendFrame(id, frame); });
+      return true;
+    };
+  }
+  const size_t token_count = answers_["job"].size() + 2;
+  ASSERT_TRUE(
+      scheduler_.RunUntil([&] { return answers_["job"].size() >= token_count; }, seconds(330)));
+  EXPECT_GE(SumCounter(&GeneratorCounters::cache_rounds), cache_round_count + 4);
+  for (auto& [slot, node] : devices_) node->filter.should_drop = nullptr;
+  ExpectReferenceAnswers();
 }
 
 TEST_F(EngineRoundsTest, ShortPromptOvertakesLongPrompt) {

@@ -65,6 +65,9 @@ struct RoundAttempt {
   coding::SlotMask timed_slots = 0;
   BySlot<Duration> latencies{};
   std::optional<Duration> median_latency;
+  // The slots with a reply, also to an earlier attempt, that took over half of the least timeout.
+  coding::SlotMask slow_slots = 0;
+  Duration max_reply_delay{};  // Of those replies.
 
   Duration hold_limit{};          // For how long the devices may wait for other owners' rows.
   BySlot<Duration> held_times{};  // As the devices report them.
@@ -101,6 +104,7 @@ struct Round {
   RoundAttempt attempt;
   RoundState state = RoundState::kSendingInput;
   uint64_t start_tick = 0;
+  std::map<uint64_t, TimePoint> timed_out_attempts;  // Their input times, by id.
 
   uint32_t input_part_count = 0;
   Bytes input;

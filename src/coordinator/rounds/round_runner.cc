@@ -10,7 +10,9 @@
 namespace codedlm::coordinator {
 namespace {
 
-constexpr uint64_t kAttemptTimeoutTicks = ConvertToTicks(std::chrono::seconds(10));
+constexpr std::chrono::seconds kMinAttemptTimeout{10};
+constexpr std::chrono::seconds kMaxAttemptTimeout{120};  // The default refusal timeout.
+constexpr uint64_t kMinAttemptTimeoutTicks = ConvertToTicks(kMinAttemptTimeout);
 // The least time between two attempts at a weight round whose replies give no accepted result.
 constexpr uint64_t kRetryDelayTicks = ConvertToTicks(std::chrono::milliseconds(200));
 // Replies start this long before the link is free, which covers the request's transfer.
@@ -37,6 +39,12 @@ void RecordLatency(RoundAttempt& attempt, uint32_t slot, TimePoint now, uint32_t
   }
 }
 
+void RecordReplyDelay(RoundAttempt& attempt, uint32_t slot, Duration delay) {
+  if (delay <= kMinAttemptTimeout / 2) return;
+  attempt.slow_slots |= coding::MakeSlotMask(slot);
+  attempt.max_reply_delay = std::max(attempt.max_reply_delay, delay);
+}
+
 }  // namespace
 
 RoundRunner::RoundRunner(EventLoop& loop, TaskRunner& tasks, DevicePool& devices, Accuser& accuser,
@@ -60,7 +68,7 @@ void RoundRunner::CancelAllTasks() {
 void RoundRunner::HandleTick() {
   meter_.UpdateTotals();
   timings_.UpdateReportedCosts(loop_.GetTime());
-  LogStalledRound(active_rounds_, devices_, kAttemptTimeoutTicks);
+  LogStalledRound(active_rounds_, devices_, kMinAttemptTimeoutTicks);
   ReviewAllRounds();
 }
 
@@ -207,14 +215,24 @@ void RoundRunner::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mes
                                    std::chrono::microseconds(message.reply().held_microseconds()));
     round.attempt.load_reports[slot] = {message.reply().recent_cost(), message.reply().backlog()};
     RecordLatency(round.attempt, slot, now, devices_.GetLiarLimit());
+    RecordReplyDelay(round.attempt, slot,
+                     now - std::max(round.attempt.input_time, round.attempt.request_times[slot]));
     verifier_.StartVerifications(active->second);
     if (round.state == RoundState::kAskingAll) ScheduleReview();
     return;
   }
   const auto accepted = std::ranges::find(
       accepted_rounds_, round_id, [](const RoundPointer& round) { return round->attempt.id; });
-  if (accepted != accepted_rounds_.end() && AddReply(**accepted, slot, payload) &&
-      !coding::HasSlot((*accepted)->attempt.replies.GetPendingSlots(), slot)) {
+  if (accepted == accepted_rounds_.end()) {
+    if (payload->empty()) return;
+    for (const auto& [id, round] : active_rounds_) {
+      if (const auto entry = round->timed_out_attempts.find(round_id);
+          entry != round->timed_out_attempts.end()) {
+        RecordReplyDelay(round->attempt, slot, now - entry->second);
+      }
+    }
+  } else if (AddReply(**accepted, slot, payload) &&
+             !coding::HasSlot((*accepted)->attempt.replies.GetPendingSlots(), slot)) {
     verifier_.StartVerifications(*accepted);
     TrimAcceptedRounds();
   }
@@ -359,26 +377,42 @@ bool RoundRunner::CanReplacePendingDevices(const Round& round) const {
          (open_slots & ~devices_.GetSynchronizedSlots(attempt.start_tick + 1)) == 0;
 }
 
+// Only replies that do arrive raise it, so a request that devices have dropped is repeated early.
+uint64_t RoundRunner::GetTimeoutTicks(const RoundAttempt& attempt) const {
+  Duration delay = last_weight_reply_delay_;
+  // A rejected result may need another attempt, which liars must not be able to postpone.
+  if (!attempt.has_rejection || coding::CountSlots(attempt.slow_slots) > devices_.GetLiarLimit())
+    delay = std::max(delay, attempt.max_reply_delay);
+  return std::clamp<Duration>(2 * delay, kMinAttemptTimeout, kMaxAttemptTimeout) / kTickPeriod;
+}
+
 // Repeats a weight round, or fails a cache round, if no further reply can get it accepted.
 void RoundRunner::EndExhaustedAttempt(const RoundPointer& round) {
   RoundAttempt& attempt = round->attempt;
   const uint64_t age = devices_.GetTick() - attempt.start_tick;
+  const uint64_t attempt_timeout_ticks = GetTimeoutTicks(attempt);
   // A pause moves the jobs to another owner, which cancels their rounds. Only a round that times
   // out earlier records its failed devices, and so causes a repair or a recomputation.
   const uint64_t timeout_ticks =
-      CanReplacePendingDevices(*round) ? kPauseTicks : kAttemptTimeoutTicks;
+      CanReplacePendingDevices(*round) ? kPauseTicks : attempt_timeout_ticks;
   // A device that is asked only in this call must have time to reply.
   const bool is_timed_out =
-      age >= (round->state == RoundState::kAskingAll ? timeout_ticks : kAttemptTimeoutTicks);
+      age >= (round->state == RoundState::kAskingAll ? timeout_ticks : attempt_timeout_ticks);
   const coding::SlotMask eligible_slots = dispatcher_.GetEligibleSlots(*round);
   if (round->state != RoundState::kAskingAll) {
-    if (age < timeout_ticks / 2 &&
+    if (age < std::min(timeout_ticks, kMinAttemptTimeoutTicks) / 2 &&
         (attempt.replies.GetPendingSlots() & eligible_slots & ~attempt.failed_slots) != 0) {
       return;
     }
     AskAllDevices(*round);
   }
   if (round->spec.request.has_cache()) return FailExhaustedCacheRound(round, is_timed_out);
+  if (is_timed_out) {
+    std::erase_if(round->timed_out_attempts, [&](const auto& entry) {
+      return attempt.input_time - entry.second > kMaxAttemptTimeout;
+    });
+    round->timed_out_attempts[attempt.id] = attempt.input_time;
+  }
   if (is_timed_out ||
       ((eligible_slots & ~FindCompleteSlots(attempt) & ~attempt.failed_slots) == 0 &&
        age >= kRetryDelayTicks && devices_.HasQuorum(devices_.GetReadySlots()))) {
@@ -512,6 +546,10 @@ void RoundRunner::AcceptRound(const RoundPointer& round) {
         timings_.RecordMissedRound(slot, loop_.GetTime());  // A spare share may hide its stall.
       }
     });
+  }
+  if (round->spec.request.has_weights()) {
+    last_weight_reply_delay_ =
+        std::min(attempt.max_reply_delay, attempt.verification_time - attempt.input_time);
   }
   ++(round->spec.request.has_weights() ? counters_.weight_rounds : counters_.cache_rounds);
   meter_.RecordAcceptance(*round);

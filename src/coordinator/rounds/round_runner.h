@@ -91,6 +91,7 @@ class RoundRunner final : private DeviceObserver {
   void CoverTiles(Round& round);
   void AskAllDevices(Round& round);
   bool CanReplacePendingDevices(const Round& round) const;
+  uint64_t GetTimeoutTicks(const RoundAttempt& attempt) const;
   void EndExhaustedAttempt(const RoundPointer& round);
   coding::SlotMask FindCompleteSlots(const RoundAttempt& attempt) const;
   void RepeatWeightRound(const RoundPointer& round);
@@ -120,6 +121,7 @@ class RoundRunner final : private DeviceObserver {
   uint32_t last_lane_ = RoundVerifier::kLateCheckLane;
   std::optional<uint32_t> evidence_lane_;
   uint64_t last_round_id_ = 0;
+  Duration last_weight_reply_delay_{};  // Of the last accepted weight round, if it was slow.
   bool is_deadline_check_scheduled_ = false;
   bool is_review_scheduled_ = false;
   RoundCounters counters_;
