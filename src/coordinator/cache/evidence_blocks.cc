@@ -5,9 +5,6 @@
 namespace codedlm::coordinator {
 namespace {
 
-// Leaves room in the file for the tokens and the shares.
-constexpr size_t kMaxBlockLayerBytes = coding::kMaxEvidenceFileBytes / 2;
-
 // Its rounds keep it alive.
 struct EvidenceFetch {
   coding::CacheRoundDescription& GetRound() {
@@ -64,10 +61,6 @@ void AddEvidenceBlocks(RoundRunner& runner, BlockCache& cache,
   const auto fetch = std::make_shared<EvidenceFetch>(
       EvidenceFetch{runner, cache, std::move(evidence), std::move(on_done)});
   coding::CacheRoundDescription& round = fetch->GetRound();
-  size_t byte_count = 0;
-  for (const uint32_t index : round.block_indexes)
-    byte_count += cache.GetSealedLayout(index).GetLayerValueSize();
-  if (byte_count > kMaxBlockLayerBytes) return EndEvidenceFetch(*fetch, {});
   for (const uint32_t index : round.block_indexes) {
     const BlockRecord& record = *std::ranges::find(records, index, &BlockRecord::index);
     CacheBlock* block = cache.FindByStorageName(

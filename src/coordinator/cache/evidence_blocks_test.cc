@@ -1,6 +1,6 @@
 #include "coordinator/cache/evidence_blocks.h"
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <numeric>
 
@@ -48,13 +48,7 @@ class EvidenceBlocksTest : public ::testing::Test {
 
 TEST_F(EvidenceBlocksTest, UnknownBlockFailsTheEvidence) {
   EXPECT_EQ(AddUnknownBlocks(size_t{31} << 20).GetCode(), StatusCode::kNotFound);
-}
-
-// journal/bugs/miscomputed-block-evidence-fails.md
-TEST_F(EvidenceBlocksTest, KnownIssueEvidenceOfALargeLayerOmitsItsBlocks) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(AddUnknownBlocks(size_t{33} << 20).GetCode(), StatusCode::kNotFound),
-      "AddUnknownBlocks");
+  EXPECT_EQ(AddUnknownBlocks(size_t{33} << 20).GetCode(), StatusCode::kNotFound);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coding/evidence.h"
 #include "protocol/frames.h"
 
 namespace codedlm::coordinator {
@@ -23,6 +24,12 @@ size_t GetMaxRoundScoreCount(uint32_t data_shard_count) {
   const size_t share_position_count = DivideRoundingUp(model::kBlockPositions, data_shard_count);
   return std::min<size_t>(coding::kMaxRoundWeightCount,
                           kMaxShareScoreCount / share_position_count * model::kBlockPositions);
+}
+
+size_t GetMaxRoundBlockCount(size_t block_layer_bytes) {
+  // The other half of the file is for the tokens, the input and the shares.
+  return std::min(protocol::kMaxBlockListNames,
+                  coding::kMaxEvidenceFileBytes / 2 / block_layer_bytes);
 }
 
 size_t CountAttentionTasks(size_t byte_count, size_t thread_count, size_t kv_head_count) {
@@ -93,7 +100,8 @@ bool LayerAttention::IsFetchCheaper() const {
       chunk_.row_count * config_.head_count * (target_count * weight_bytes + 3);
   const size_t fetch_bytes = layout.GetLayerValueSize() / model::kBlockPositions * 4 / 3;
   const size_t block_count = context_->remote_blocks.size();
-  return round_bytes > 2 * fetch_bytes || block_count > protocol::kMaxBlockListNames ||
+  return round_bytes > 2 * fetch_bytes ||
+         block_count > GetMaxRoundBlockCount(layout.GetLayerValueSize()) ||
          block_count * model::kBlockPositions * chunk_.row_count * config_.head_count >
              GetMaxRoundScoreCount(cache_.GetCodec().GetCode().GetDataShardCount());
 }

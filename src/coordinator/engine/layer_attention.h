@@ -22,6 +22,10 @@ size_t CountAttentionTasks(size_t byte_count, size_t thread_count, size_t kv_hea
 // Returns the most scores that one round may have. Each device sends its part of them as one frame.
 size_t GetMaxRoundScoreCount(uint32_t data_shard_count);
 
+// Returns the most blocks that a scores or values round may have. Evidence about it has one layer
+// of each, of `block_layer_bytes`.
+size_t GetMaxRoundBlockCount(size_t block_layer_bytes);
+
 // Runs the attention stage of a pass that has one chunk. Resident blocks are attended locally. For
 // the others, a chunk of few rows runs a scores round and a values round, and a longer chunk
 // fetches the layer. Local attention is split into tasks by KV heads. The chunk that ends a

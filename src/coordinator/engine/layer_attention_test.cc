@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/temporary_directory.h"
+#include "coding/evidence.h"
 #include "coding/packed_integers.h"
 #include "model/presets.h"
 
@@ -38,6 +40,22 @@ TEST(RoundScoreCountTest, ShareOfTheLargestRoundFitsOneFrameForEveryCode) {
     EXPECT_LE(coding::ComputePackedSizeBound(shape.GetShareValueCount()), 32 << 20)
         << data_shard_count;
   }
+}
+
+TEST(RoundBlockCountTest, EvidenceOfTheLargestRoundFitsOneFile) {
+  const model::ModelConfig config = *model::GetPresetConfig("13b");
+  const coding::CacheCodec codec(*coding::Code::Create(11, 6, 2), config);
+  const TemporaryDirectory directory;
+  const size_t layer_bytes = model::KvLayout(config).GetLayerValueSize();
+  const uint32_t block_count = GetMaxRoundBlockCount(layer_bytes);
+  const size_t share_bytes = coding::ComputePackedSizeBound(
+      codec.GetRoundShape(coding::CacheOperation::kScores, 0, 1, block_count).GetShareValueCount());
+  coding::Evidence evidence{
+      .round = coding::CacheRoundDescription{
+          .tokens = std::vector<TokenId>(block_count * model::kBlockPositions, 100'000),
+          .block_layers = std::vector(block_count, Bytes(layer_bytes))}};
+  for (uint32_t slot = 0; slot < 11; ++slot) evidence.shares[slot] = Bytes(share_bytes);
+  EXPECT_TRUE(coding::WriteEvidenceFile(directory.GetPath() / "evidence", evidence).IsOk());
 }
 
 }  // namespace
