@@ -8,6 +8,6 @@
   The planner fits each k's plan to the reported memory before it lowers k for a margin.
 - **Found on the way.** A device that alternated its reported memory could cause a re-encoding at each change. A change now restarts its hour of presence.
 - **Wrong guess.** This was left open because the check seemed to run on the API's worker threads. It runs on the control loop.
-- **What remains.** A request that is acknowledged before a small board has first reported to an engine can still be refused at that report.
+- **Fixed later.** A request that was acknowledged before a small board had first reported was [still refused](first-memory-report-refuses-request.md).
 - **Tests.** `test_unlimited_max_tokens_shrink_to_the_memory_that_the_devices_report`, `QueueingTest.CapacityStaysLowWhileSmallBoardsReboot`, `RemediationPlannerTest.MarginOnSmallerBoardsDoesNotShortenTheLongestRequest` and `DeviceThatChangesItsReportedMemoryRaisesKOnlyAfterAnHour`.
   The tester's scripts now have no refusal, and the second ends at k = 5 instead of 4.

@@ -61,6 +61,7 @@ proto::HeartbeatCapacity EncodeCapacity(const RequestLogOptions& options,
   message.set_block_count(capacity.block_count);
   message.set_session_count(capacity.session_count);
   message.set_max_request_token_count(capacity.max_request_token_count);
+  message.set_max_acknowledged_token_count(capacity.max_acknowledged_token_count);
   return message;
 }
 
@@ -103,7 +104,7 @@ void ReadPlanningFields(const proto::Heartbeat& heartbeat, CoordinatorView& view
   view.can_assign = heartbeat.can_assign();
   const proto::HeartbeatCapacity& capacity = heartbeat.capacity();
   view.capacity = {capacity.block_count(), capacity.session_count(),
-                   capacity.max_request_token_count()};
+                   capacity.max_request_token_count(), capacity.max_acknowledged_token_count()};
   const auto& hashes = heartbeat.readers().request_hashes();
   view.read_request_hashes.assign(hashes.begin(), hashes.end());
 }

@@ -19,7 +19,7 @@ struct CoordinatorView {
   bool HasModel(const Digest& digest) const { return IsAlive() && report.model_digest == digest; }
   bool CanRun(const RequestRecord& request) const {
     return HasModel(request.model_digest) && !report.is_quarantined &&
-           request.GetMaxTotalTokenCount() <= capacity.max_request_token_count;
+           request.GetMaxTotalTokenCount() <= capacity.GetMaxRunningTokenCount();
   }
   bool HasReader(uint32_t request_hash) const {
     return std::ranges::binary_search(read_request_hashes, request_hash);

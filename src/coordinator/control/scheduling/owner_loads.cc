@@ -73,8 +73,10 @@ bool OwnerLoads::IsWithinLimits(uint32_t owner_id, const OwnerLoads& earlier) co
   const CacheCapacity& capacity = views_[owner_id].capacity;
   const int64_t owner_count =
       std::max<int64_t>(1, std::ranges::count_if(views_, &CoordinatorView::IsAlive));
-  const Load owner_limit{GetJobLimit(views_[owner_id]), capacity.session_count / owner_count,
-                         capacity.block_count / owner_count};
+  Load owner_limit{GetJobLimit(views_[owner_id]), capacity.session_count / owner_count,
+                   capacity.block_count / owner_count};
+  // Only a request that was acknowledged at a higher capacity exceeds one owner's part by itself.
+  if (loads_[owner_id].session_count == 1) owner_limit.block_count = capacity.block_count;
   Load station_limit{0, capacity.session_count, capacity.block_count};
   for (const CoordinatorView& view : views_) station_limit.job_count += GetJobLimit(view);
   return loads_[owner_id].IsWithin(owner_limit, earlier.loads_[owner_id]) &&

@@ -37,8 +37,12 @@ Status CheckReportedCapacity(const Digest& model_digest, uint64_t token_count,
 }
 
 std::string FindMemoryError(const RequestRecord& request, std::span<const CoordinatorView> views) {
-  return CheckReportedCapacity(request.model_digest, request.GetMaxTotalTokenCount(), views)
-      .GetMessage();
+  const uint64_t token_count = request.GetMaxTotalTokenCount();
+  const bool fits = std::ranges::any_of(views, [&](const CoordinatorView& view) {
+    return view.HasModel(request.model_digest) &&
+           token_count <= view.capacity.GetMaxRunningTokenCount();
+  });
+  return fits ? "" : CheckReportedCapacity(request.model_digest, token_count, views).GetMessage();
 }
 
 const GeneratorStatus* FindOwnerStatus(const RequestRecord& request,

@@ -12,7 +12,8 @@ namespace codedlm::coordinator {
 Status CheckReportedCapacity(const Digest& model_digest, uint64_t token_count,
                              std::span<const CoordinatorView> views);
 
-// Returns the message of CheckReportedCapacity for `request`; empty if it fits.
+// Returns the message of CheckReportedCapacity for `request`; empty if a coordinator can still
+// run it.
 std::string FindMemoryError(const RequestRecord& request, std::span<const CoordinatorView> views);
 
 // Returns null unless the request has an owner that is alive and can run it.

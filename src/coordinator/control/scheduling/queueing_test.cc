@@ -299,6 +299,31 @@ TEST_F(QueueingTest, CapacityStaysLowWhileSmallBoardsReboot) {
   EXPECT_FALSE(GetLog(0).CheckCapacity(options_.model_digest, 704).IsOk());
 }
 
+TEST_F(QueueingTest, AcknowledgedRequestsRunAfterSmallBoardsFirstReportTheirMemory) {
+  MemoryPlan plan{.coordinator_count = 3, .block_capacity = 3000, .session_capacity = 30};
+  plan.first_block.share_bytes = plan.block.share_bytes = 10;
+  options_.capacity = GetCacheCapacity(plan);
+  options_.max_jobs_per_owner = 1;
+  StartStation();
+  // Each takes 20 blocks. The boards hold 30, of which a new request may take 10.
+  const RequestSpec spec = MakeSpec(20 * 64);
+  std::vector<std::string> ids(5);
+  for (std::string& id : ids) OpenStream(0, id = SubmitRequest(0, spec));
+  const std::string oversized_id = SubmitRequest(0, MakeSpec(31 * 64));
+  for (uint32_t id = 0; id < 3; ++id) {
+    GetGenerator(id).status.devices.assign(
+        kTestDeviceCount, {.state = DeviceState::kReady,
+                           .board = {.memory_bytes = protocol::kDeviceOverheadBytes + 300}});
+  }
+  RunFor(1);
+  EXPECT_FALSE(GetLog(0).CheckCapacity(options_.model_digest, 20 * 64).IsOk());
+  EXPECT_EQ(GetState(oversized_id), RequestState::kRefused);
+  for (size_t index = 0; index < 3; ++index) ExpectFullAnswer(streams_[index], spec);
+  RunFor(1);
+  EXPECT_EQ(CountAllJobs(), 1);
+  for (size_t index = 3; index < 5; ++index) ExpectFullAnswer(streams_[index], spec);
+}
+
 TEST_F(QueueingTest, RequestWaitsForTheOnlyCoordinatorThatItFitsUntilTheTimeout) {
   options_.refusal_timeout = seconds(10);
   StartStation();

@@ -8,8 +8,10 @@
 namespace codedlm::coordinator {
 
 CacheCapacity GetCacheCapacity(const MemoryPlan& plan) {
-  return {plan.block_capacity, plan.session_capacity,
-          static_cast<uint32_t>(plan.GetMaxSessionTokenCount()), plan};
+  return {.block_count = plan.block_capacity,
+          .session_count = plan.session_capacity,
+          .max_request_token_count = static_cast<uint32_t>(plan.GetMaxSessionTokenCount()),
+          .plan = plan};
 }
 
 CacheCapacity FitCapacityToDevices(CacheCapacity capacity, std::span<const DeviceReport> devices,
@@ -33,7 +35,11 @@ CacheCapacity FitCapacityToDevices(CacheCapacity capacity, std::span<const Devic
   const uint64_t block_count = std::max(block_counts[0], trusted_count - trusted_count / 4);
   if (block_count >= capacity.block_count) return capacity;
   plan.block_capacity = static_cast<uint32_t>(block_count);
-  return GetCacheCapacity(plan);
+  CacheCapacity lowered = GetCacheCapacity(plan);
+  plan.coordinator_count = 1;  // One owner's part is then the whole capacity.
+  lowered.max_acknowledged_token_count =
+      std::min<uint64_t>(capacity.max_request_token_count, plan.GetMaxSessionTokenCount());
+  return lowered;
 }
 
 }  // namespace codedlm::coordinator

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -11,10 +12,17 @@ namespace codedlm::coordinator {
 
 // The limits of one coordinator's memory plan.
 struct CacheCapacity {
+  uint32_t GetMaxRunningTokenCount() const {
+    return std::max(max_request_token_count, max_acknowledged_token_count);
+  }
+
   // For the whole station.
   uint32_t block_count = UINT32_MAX;
   uint32_t session_count = UINT32_MAX;
   uint32_t max_request_token_count = UINT32_MAX;  // The prompt and the answer together.
+  // A request that was acknowledged before the devices lowered the capacity may take all its
+  // blocks.
+  uint32_t max_acknowledged_token_count = 0;
   std::optional<MemoryPlan> plan = std::nullopt;  // Only of this coordinator's own capacity.
 };
 
