@@ -5,6 +5,15 @@
 #include "protocol/device_memory.h"
 
 namespace codedlm::coordinator {
+namespace {
+
+// FitCapacityToDevices ignores a smaller budget.
+uint64_t GetMinDeviceBytes(const MemoryPlan& plan) {
+  return plan.shard_bytes + protocol::kDeviceOverheadBytes +
+         plan.coordinator_count * plan.first_block.share_bytes;
+}
+
+}  // namespace
 
 CodeLimits FindCodeLimits(const model::ModelConfig& config, const coding::Code& code,
                           const MemoryLimits& limits) {
@@ -14,8 +23,7 @@ CodeLimits FindCodeLimits(const model::ModelConfig& config, const coding::Code& 
   CodeLimits result{code.GetDataShardCount(), code.GetDataShardCount()};
   result.context_length = config.context_length;
   result.plans[code.GetDataShardCount()] = configured_plan;
-  result.min_device_bytes[code.GetDataShardCount()] =
-      configured_plan.shard_bytes + protocol::kDeviceOverheadBytes;
+  result.min_device_bytes[code.GetDataShardCount()] = GetMinDeviceBytes(configured_plan);
   for (uint32_t count = code.GetDataShardCount() - 1; count > 0; --count) {
     const Result<MemoryPlan> plan = MakeMemoryPlan(config, LowerCode(code, count), limits);
     if (!plan.IsOk()) break;
@@ -25,7 +33,7 @@ CodeLimits FindCodeLimits(const model::ModelConfig& config, const coding::Code& 
         plan->GetMaxSessionTokenCount() >= request_token_count) {
       result.min_lossless_count = count;
     }
-    result.min_device_bytes[count] = plan->shard_bytes + protocol::kDeviceOverheadBytes;
+    result.min_device_bytes[count] = GetMinDeviceBytes(*plan);
   }
   return result;
 }

@@ -12,7 +12,8 @@ struct CodeLimits {
   uint32_t min_data_shard_count = 0;  // 0 while it is unknown.
   // The smallest k that still admits the longest request that the configured k admits.
   uint32_t min_lossless_count = 0;
-  // By k, up to the configured one: the memory that a device needs before any cache block.
+  // By k, up to the configured one: the memory that a device needs with one block of each
+  // coordinator.
   std::map<uint32_t, uint64_t> min_device_bytes;
   std::map<uint32_t, MemoryPlan> plans;  // By k, for the configured memory.
   uint32_t context_length = 0;

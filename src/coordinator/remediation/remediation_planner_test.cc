@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
+#include "coordinator/control/state/cache_capacity.h"
 #include "model/presets.h"
 
 namespace codedlm::coordinator {
@@ -314,6 +315,17 @@ TEST_F(RemediationPlannerTest, AnyLastingStateCausesNoFurtherChangeAfterTwoHours
     EXPECT_THAT(count, ::testing::AllOf(::testing::Ge(3), ::testing::Le(6)));
     Observe(61min);
     EXPECT_EQ(GetChanges().size(), change_count) << trial;
+  }
+}
+
+TEST(CodeLimitsTest, SmallestDeviceThatCountsForACodeLowersItsCapacity) {
+  const CodeLimits limits =
+      FindCodeLimits(*model::GetPresetConfig("13b"), *coding::Code::Create(11, 6, 2), kBoardLimits);
+  for (const auto& [count, plan] : limits.plans) {
+    const std::vector<DeviceReport> devices(
+        11, {.state = DeviceState::kReady,
+             .board = {.memory_bytes = limits.min_device_bytes.at(count) + 1}});
+    EXPECT_EQ(FitCapacityToDevices(GetCacheCapacity(plan), devices, 2).block_count, 3) << count;
   }
 }
 
