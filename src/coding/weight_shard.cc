@@ -86,7 +86,8 @@ uint64_t ComputeWeightShardSizeBound(const Code& code, const model::ModelConfig&
                                           fits_16_bits ? 0 : row_count * shape.column_count);
 }
 
-Result<WeightShardView> WeightShardView::Parse(ByteView bytes) {
+Result<ShardIdentity> ParseShardIdentity(ByteView bytes) {
+  static_assert(sizeof(ShardHeader) == kShardHeaderBytes);
   ShardHeader header{.signature = {}};
   if (bytes.size() >= sizeof(header)) std::memcpy(&header, bytes.data(), sizeof(header));
   if (header.signature != kShardSignature) {
@@ -98,10 +99,15 @@ Result<WeightShardView> WeightShardView::Parse(ByteView bytes) {
                      "weight shard has format version {} and code version {}; expected {} and {}",
                      header.format_version, header.code_version, kShardFormatVersion, kCodeVersion);
   }
+  return header.identity;
+}
+
+Result<WeightShardView> WeightShardView::Parse(ByteView bytes) {
+  CODEDLM_ASSIGN_OR_RETURN(const ShardIdentity identity, ParseShardIdentity(bytes));
   CODEDLM_ASSIGN_OR_RETURN(kernels::PackedMatrixView matrix,
-                           kernels::PackedMatrixView::Parse(bytes.subspan(sizeof(header))));
+                           kernels::PackedMatrixView::Parse(bytes.subspan(kShardHeaderBytes)));
   matrix.MeasureValues();
-  return WeightShardView(header.identity, matrix);
+  return WeightShardView(identity, matrix);
 }
 
 Bytes ComputeWeightShare(const WeightShardView& shard, std::span<const int8_t> input,

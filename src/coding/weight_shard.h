@@ -48,6 +48,11 @@ uint64_t EstimateWeightShardBytes(const Code& code, const model::ModelConfig& co
 uint64_t ComputeWeightShardSizeBound(const Code& code, const model::ModelConfig& config,
                                      uint32_t matrix_index);
 
+inline constexpr size_t kShardHeaderBytes = 64;
+
+// Checks the format of the header at the start of `bytes`, and returns its identity.
+Result<ShardIdentity> ParseShardIdentity(ByteView bytes);
+
 // A validated view of a shard's bytes, which must outlive it. Cheap to copy.
 class WeightShardView {
  public:

@@ -19,6 +19,11 @@ Result<ShardBuffer> DiskDeviceStorage::ReadShardFile(uint32_t matrix_index, uint
   return buffer;
 }
 
+Status DiskDeviceStorage::ReadShardPrefix(uint32_t matrix_index, std::span<uint8_t> prefix) {
+  CODEDLM_ASSIGN_OR_RETURN(const File file, File::OpenForReading(GetShardPath(matrix_index)));
+  return file.ReadBytes(0, prefix);
+}
+
 Status DiskDeviceStorage::WriteShardFile(uint32_t matrix_index, ByteView content) {
   CODEDLM_RETURN_IF_ERROR(CreateDirectories(GetShardDirectory()));
   CODEDLM_ASSIGN_OR_RETURN(const File file, File::OpenForWriting(GetShardPath(matrix_index)));

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <span>
 #include <utility>
 
 #include "base/bytes.h"
@@ -17,6 +18,8 @@ class DeviceStorage {
 
   // A file larger than `max_bytes` is kCorruption.
   virtual Result<ShardBuffer> ReadShardFile(uint32_t matrix_index, uint64_t max_bytes) = 0;
+  // Fills `prefix` with the first bytes of the file. Fails if the file is shorter.
+  virtual Status ReadShardPrefix(uint32_t matrix_index, std::span<uint8_t> prefix) = 0;
   // Neither atomic nor durable: the device checks what it reads, and can download it again.
   virtual Status WriteShardFile(uint32_t matrix_index, ByteView content) = 0;
   // Removes the files whose matrix index is `matrix_count` or more.
@@ -34,6 +37,7 @@ class DiskDeviceStorage final : public DeviceStorage {
       : data_directory_(std::move(data_directory)) {}
 
   Result<ShardBuffer> ReadShardFile(uint32_t matrix_index, uint64_t max_bytes) override;
+  Status ReadShardPrefix(uint32_t matrix_index, std::span<uint8_t> prefix) override;
   Status WriteShardFile(uint32_t matrix_index, ByteView content) override;
   void RemoveExcessShardFiles(uint32_t matrix_count) override;
   Result<Bytes> ReadWitnessFile() override;

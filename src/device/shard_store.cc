@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
 #include <memory>
 #include <utility>
 
@@ -12,6 +13,14 @@ namespace {
 
 // The wait before another download of a shard that failed its checks.
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
+
+// Reads only the header of `file`, the start of a shard file.
+Status CheckShardIdentity(ByteView file, const coding::ShardIdentity& expected) {
+  CODEDLM_ASSIGN_OR_RETURN(const coding::ShardIdentity identity,
+                           coding::ParseShardIdentity(file.subspan(kFileHeaderBytes)));
+  if (identity == expected) return {};
+  return MakeError(StatusCode::kConflict, "it is for another model, code, matrix or slot");
+}
 
 }  // namespace
 
@@ -40,9 +49,7 @@ Result<ShardStore::Shard> ShardStore::CheckShard(ShardBuffer file,
   CODEDLM_ASSIGN_OR_RETURN(const ByteView body, CheckFileBody(file.GetBytes()));
   CODEDLM_ASSIGN_OR_RETURN(const coding::WeightShardView view,
                            coding::WeightShardView::Parse(body));
-  if (view.GetIdentity() != expected) {
-    return MakeError(StatusCode::kConflict, "it is for another model, code, matrix or slot");
-  }
+  CODEDLM_RETURN_IF_ERROR(CheckShardIdentity(file.GetBytes(), expected));
   return Shard{std::move(file), view};
 }
 
@@ -100,6 +107,10 @@ void ShardStore::LoadStoredShards(uint32_t matrix_index) {
   const auto read_and_check = [&storage = storage_, identity = MakeIdentity(matrix_index),
                                max_bytes = kFileHeaderBytes +
                                            GetMaxShardBytes(matrix_index)]() -> Result<Shard> {
+    // After a re-encoding every file is obsolete, and reading them all takes minutes on an SD card.
+    std::array<uint8_t, kFileHeaderBytes + coding::kShardHeaderBytes> prefix{};
+    CODEDLM_RETURN_IF_ERROR(storage.ReadShardPrefix(identity.matrix_index, prefix));
+    CODEDLM_RETURN_IF_ERROR(CheckShardIdentity(prefix, identity));
     CODEDLM_ASSIGN_OR_RETURN(ShardBuffer file,
                              storage.ReadShardFile(identity.matrix_index, max_bytes));
     return CheckShard(std::move(file), identity);

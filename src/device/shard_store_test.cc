@@ -63,6 +63,17 @@ TEST_F(ShardStoreTest, RestartDownloadsOnlyUnusableShards) {
   ExpectCorrectShares(model_, code_);
 }
 
+TEST_F(ShardStoreTest, ReadsOnlyTheHeadersOfShardsOfAnotherCode) {
+  StartCoordinators(1);
+  ASSERT_TRUE(WaitForShards());
+  const coding::Code next_code = *coding::Code::Create(14, 5, 2);
+  StartCoordinator(0, model_, next_code);
+  RestartDevice();
+  ASSERT_TRUE(WaitForShards(0, 1min));
+  EXPECT_LE(device_.GetStorage().read_shard_bytes, 128 * model_.GetConfig().GetMatrixCount());
+  ExpectCorrectShares(model_, next_code);
+}
+
 TEST_F(ShardStoreTest, WitnessRecordWaitsForAtMostOneShardOnASlowDisk) {
   StartCoordinators(1);
   ASSERT_TRUE(scheduler_.RunUntil([&] { return !GetRecord().shard_requests.empty(); }, 1s));

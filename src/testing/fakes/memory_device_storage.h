@@ -16,7 +16,18 @@ struct MemoryDeviceStorage final : device::DeviceStorage {
     if (file->second.size() > max_bytes) return Status(StatusCode::kCorruption, "file too large");
     device::ShardBuffer buffer(file->second.size());
     std::copy(file->second.begin(), file->second.end(), buffer.GetBytes().begin());
+    read_shard_bytes += file->second.size();
     return buffer;
+  }
+
+  Status ReadShardPrefix(uint32_t matrix_index, std::span<uint8_t> prefix) override {
+    const auto file = shard_files.find(matrix_index);
+    if (file == shard_files.end()) return Status(StatusCode::kNotFound, "no such shard file");
+    if (file->second.size() < prefix.size())
+      return Status(StatusCode::kCorruption, "file too short");
+    std::copy_n(file->second.begin(), prefix.size(), prefix.begin());
+    read_shard_bytes += prefix.size();
+    return {};
   }
 
   Status WriteShardFile(uint32_t matrix_index, ByteView content) override {
@@ -46,6 +57,7 @@ struct MemoryDeviceStorage final : device::DeviceStorage {
 
   std::map<uint32_t, Bytes> shard_files;
   std::optional<Bytes> witness_file;
+  uint64_t read_shard_bytes = 0;
   bool is_full = false;
 };
 
