@@ -6,5 +6,4 @@
 - **Fix.** The helpers and the test have their former, strict form.
 - **Measured.** On two cores that other tests shared, the rebuild test, the completions, the spares and the cooperative guide passed 10 of 10 runs. Of 94 further tests with faults of coordinators, two at a time on those cores, 93 passed once.
   In the other, `store accept-loss` ran before the third voter was in contact, which involves none of these helpers.
-- **Not restored.** A replica that lags by 2.5 s beside ready peers closes its streams by design, after 1.7 s, so `RetentionTest` has one case without ready peers and one with a lag of 1.6 s.
-  The two crash tests still use kills, because [crashes with another cause](unrelated-crashes-refuse-request.md) can refuse a request.
+- **Restored later.** The retention test needed [a fix for late watches](late-watch-closes-streams.md), and the two crash tests one for [crashes with another cause](unrelated-crashes-refuse-request.md).

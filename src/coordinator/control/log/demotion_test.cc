@@ -236,6 +236,16 @@ TEST_P(DemotionOfEachCoordinatorTest, LaggingReplicaOfAPausedStationClosesItsStr
   EXPECT_TRUE(streams_[(GetParam() + 1) % 3].status.IsOk());
 }
 
+TEST_F(DemotionTest, StalledWatchClosesTheStreamsAfterThreeSeconds) {
+  StartStation();
+  StartAnswers();
+  GetStore(2).holds_changes = true;
+  RunFor(2.9);
+  EXPECT_TRUE(streams_[2].status.IsOk());
+  RunFor(0.5);
+  EXPECT_THAT(streams_[2].status.GetMessage(), HasSubstr("its replica"));
+}
+
 TEST_F(DemotionTest, GeneratorLearnsOnlyOfCommittedBlocks) {
   StartStation();
   const std::string id = SubmitRequest(0, MakeSpec(6000));

@@ -170,8 +170,6 @@ TEST_F(RetentionTest, ExpiredRequestStaysUntilALaggingReplicaHasStreamedIt) {
   StartStation();
   const RequestSpec spec = MakeSpec(50);
   const Stream& stream = OpenStream(2, SubmitRequest(0, spec));
-  // A lagging replica keeps its streams only if no peer could serve them.
-  for (uint32_t id = 0; id < 3; ++id) GetLog(id).SetCoordinatorDrained(true);
   GetStore(2).holds_changes = true;
   RunFor(2.5);
   ASSERT_FALSE(stream.outcome);
@@ -181,20 +179,6 @@ TEST_F(RetentionTest, ExpiredRequestStaysUntilALaggingReplicaHasStreamedIt) {
   ExpectFullAnswer(stream, spec);
   RunFor(1);
   EXPECT_EQ(store_->CountKeys(), 1) << "only the cluster version remains";
-}
-
-TEST_F(RetentionTest, ExpiredRequestStaysForAReplicaThatLagsBehindReadyPeers) {
-  options_.retention_period = std::chrono::milliseconds(200);
-  StartStation();
-  const RequestSpec spec = MakeSpec(20);
-  const Stream& stream = OpenStream(2, SubmitRequest(0, spec));
-  GetStore(2).holds_changes = true;
-  RunFor(1.6);
-  ASSERT_FALSE(stream.outcome);
-  ASSERT_EQ(GetLog(0).GetStationStatus().retained_request_count, 1);
-  GetStore(2).holds_changes = false;
-  GetStore(2).RunHeldCalls();
-  ExpectFullAnswer(stream, spec);
 }
 
 TEST_F(RetentionTest, LargeRequestsAreRefusedByBytesAndLeaveRoomForOtherUsers) {

@@ -19,6 +19,8 @@ constexpr Duration kActiveReadInterval = milliseconds(150);
 constexpr Duration kReadRetryDelay = milliseconds(500);
 // A watch that delivers nothing for this long, although the store is ahead, is started again.
 constexpr Duration kWatchStallTimeout = milliseconds(3000);
+// A member that answers reads has the leader and its disk, so its late watch is likely to catch up.
+constexpr Duration kWatchDelayAllowance = milliseconds(1300);
 constexpr Duration kContentErrorRetryDelay = milliseconds(2000);
 // A load that waited for the watch after each page would last long enough to lose that watch.
 constexpr size_t kMaxWaitingPageCount = 16;
@@ -50,7 +52,10 @@ Status Mirror::CheckRecentAccess() const {
 }
 
 Duration Mirror::GetConfirmationDelay() const {
-  return confirmed_time_ && unconfirmed_since_ ? loop_.GetTime() - *unconfirmed_since_ : Duration();
+  if (!confirmed_time_ || !unconfirmed_since_) return {};
+  const TimePoint time = loop_.GetTime();
+  const TimePoint read_time = std::max(*unconfirmed_since_, unanswered_since_.value_or(time));
+  return time - std::min(read_time, *unconfirmed_since_ + kWatchDelayAllowance);
 }
 
 Status Mirror::MakeUnavailableError() const {
@@ -98,6 +103,7 @@ void Mirror::StartRead() {
   is_reading_ = true;
   read_start_time_ = loop_.GetTime();
   if (!unconfirmed_since_) unconfirmed_since_ = read_start_time_;
+  if (!unanswered_since_) unanswered_since_ = read_start_time_;
   const PositionRead read{++read_count_, read_start_time_, is_loaded_ ? content_.revision : 0};
   store_.ReadPosition(guard_.WrapCallback(
       [this, read](Result<store::StorePosition> result) { HandleReadResult(read, result); }));
@@ -115,6 +121,8 @@ void Mirror::HandleReadResult(const PositionRead& read,
     is_loaded_ = false;
     StopFeed();
   }
+  if (read.number == read_count_) unanswered_since_.reset();
+  if (unanswered_since_) unanswered_since_ = std::max(*unanswered_since_, read.start_time);
   term_ = result->term;
   read_revision_ = result->revision;
   bool needs_read = false;

@@ -41,7 +41,8 @@ class Mirror {
   Status CheckFreshness(Duration max_age) const;
   // Returns kUnavailable if the store has been unreachable for so long that a wait is pointless.
   Status CheckRecentAccess() const;
-  // Returns for how long the mirror has waited for a read, or for the revision that it returned.
+  // Returns for how long the mirror has waited for a read, or for the revision that it returned,
+  // less an allowance for the latter.
   // It is zero until the first confirmation, because a coordinator that starts is not lagging.
   Duration GetConfirmationDelay() const;
   // While the mirror is cut off, both checks above and the waits for a read fail at once.
@@ -159,6 +160,7 @@ class Mirror {
   uint64_t term_ = 0;
   std::optional<TimePoint> confirmed_time_;
   std::optional<TimePoint> unconfirmed_since_;  // Set while any read is not confirmed.
+  std::optional<TimePoint> unanswered_since_;   // Set while any read has no result.
   bool is_cut_off_ = false;
   std::list<Waiter> waiters_;
 
