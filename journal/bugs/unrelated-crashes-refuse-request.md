@@ -6,6 +6,10 @@
 - **Cause.** A report names the running requests, not the cause. The control loop also serves HTTP, so a defect there blames them too. An isolated request is refused once two
   coordinators have crashed with it alone before its probation has ended.
 - **Fix for the API.** A crash inside an HTTP handler or a task of the `UserScheduler` writes no report. A request whose delivery crashes such a task therefore goes unblamed.
-- **Open.** Any other defect of the control loop or the engine still blames the running requests, and so does exhausted memory. Version 0.4.0 held the request back for 10 s and subtracted the crashes of coordinators that failed without it. That inference [hid fatal requests](store-outages-hide-fatal-request.md).
-  The refusal is explicit, and one faulty board does not cause it while another coordinator can run the request.
-- **Tests.** `CrashReportFilesTest.CrashOfAnApiTaskLeavesNoReport` and `OwnerCrashTest.KnownIssueCrashesThatContinueWithoutARequestRefuseIt`.
+- **Fix for other causes.** The refusal now waits for a control period of 30 s, in which the request runs nowhere. Each process lists such requests in its crash report, unless it runs an isolated request, which would explain
+  the crash. A report that lists one discounts that coordinator's crashes. No stored format has changed.
+- **Options.** Version 0.4.0 also held the request back, but inferred the other crashes from restarts, which [hid fatal requests](store-outages-hide-fatal-request.md). Discounting for any crash without the request would let
+  two fatal requests clear each other, and would clear one that crashes all coordinators. A discounted coordinator needs twice as many crashes each time, so unrelated crashes rarely end on a control period.
+- **Cost.** A fatal request is refused 30 s later, and no answer is balanced meanwhile.
+- **Measured.** With 100 seeds each, the crashes that follow a request refused it in none, and 50 random crashes refused a request in one. Crashes that stop during a control period look exactly like those of a fatal request.
+- **Tests.** `CrashReportFilesTest.CrashOfAnApiTaskLeavesNoReport`, `OwnerCrashTest.RandomCrashesRefuseNoRequest` and `CrashesThatFollowARequestAndContinueWithoutItRefuseNoRequest`.

@@ -1,6 +1,8 @@
 #include "coordinator/control/log/crash_ledger.h"
 
 #include <algorithm>
+#include <cstring>
+#include <functional>
 #include <utility>
 
 namespace codedlm::coordinator {
@@ -49,18 +51,56 @@ Mutation MakeCrashClearance(const std::string& request_id, const CrashRecord& ch
   return {.subject = MakeAssignmentKey(request_id), .plan = std::move(plan)};
 }
 
+// Returns nullopt unless the request is in its control period, and the discount changes its record.
+std::optional<CrashRecord> DiscountOwnCrashes(const RequestLogOptions& options,
+                                              const RequestEntry* entry) {
+  if (entry == nullptr || entry->record->IsFinished()) return std::nullopt;
+  CrashRecord crashes = entry->run_record.crashes;
+  if (!crashes.IsRequestFatal(options.coordinator_count) ||
+      !crashes.DiscountCrashes(options.coordinator_id)) {
+    return std::nullopt;
+  }
+  return crashes;
+}
+
+Mutation MakeCrashDiscount(const RequestLogOptions& options, const std::string& request_id) {
+  auto plan = [&options, request_id](const StationState& state,
+                                     store::Transaction& transaction) -> std::optional<Status> {
+    const RequestEntry* entry = state.FindRequest(request_id);
+    std::optional<CrashRecord> crashes = DiscountOwnCrashes(options, entry);
+    if (!crashes) return Status();
+    PlanCrashRecord(*entry, *std::move(crashes), transaction);
+    return std::nullopt;
+  };
+  return {.subject = MakeAssignmentKey(request_id), .plan = std::move(plan)};
+}
+
+bool IsControlId(const std::string& id) { return id.starts_with(kControlIdPrefix); }
+
 }  // namespace
 
 void CrashLedger::SetRunningRequests(const std::vector<std::string>& request_ids) {
-  has_running_requests_ = !request_ids.empty();
-  if (options_.crash_reports != nullptr) options_.crash_reports->SetRunningRequests(request_ids);
+  request_ids_ = request_ids;
+  replay_ids_.clear();
+  UpdateReportText();
 }
 
 void CrashLedger::SetRunningReplays(const std::vector<std::string>& request_ids) {
-  if (options_.crash_reports == nullptr || has_running_requests_) return;
-  std::vector<std::string> replay_ids = request_ids;
-  for (std::string& id : replay_ids) id.insert(0, kReplayIdPrefix);
-  options_.crash_reports->SetRunningRequests(replay_ids);
+  if (!request_ids_.empty()) return;
+  replay_ids_ = request_ids;
+  for (std::string& id : replay_ids_) id.insert(0, kReplayIdPrefix);
+  UpdateReportText();
+}
+
+void CrashLedger::UpdateReportText() {
+  if (options_.crash_reports == nullptr) return;
+  std::vector<std::string> ids = request_ids_.empty() ? replay_ids_ : request_ids_;
+  const bool has_isolated_request = std::ranges::any_of(request_ids_, [this](const auto& id) {
+    const RequestEntry* entry = mirror_.GetState().FindRequest(id);
+    return entry != nullptr && entry->run_record.crashes.NeedsIsolation();
+  });
+  if (!has_isolated_request) ids.insert(ids.end(), control_ids_.begin(), control_ids_.end());
+  options_.crash_reports->SetRunningRequests(ids);
 }
 
 bool CrashLedger::HasUncommittedCrash(const RequestEntry& entry) const {
@@ -72,14 +112,29 @@ bool CrashLedger::HasUncommittedCrash(const RequestEntry& entry) const {
 
 void CrashLedger::CommitReports() {
   if (options_.crash_reports == nullptr || !mirror_.IsLoaded()) return;
+  const StationState& state = mirror_.GetState();
+  std::vector<std::string> control_ids;
+  for (const auto& [order, entry] : state.GetUnfinishedRequests()) {
+    if (entry->run_record.crashes.IsRequestFatal(options_.coordinator_count))
+      control_ids.push_back(kControlIdPrefix + entry->record->id);
+  }
+  if (std::exchange(control_ids_, control_ids) != control_ids) UpdateReportText();
+
   for (const CrashReport& report : std::vector(options_.crash_reports->GetReports())) {
-    const OwnerCrash crash{report.id, options_.coordinator_id, report.request_ids.size() == 1};
+    const OwnerCrash crash{
+        report.id, options_.coordinator_id,
+        std::ranges::count_if(report.request_ids, std::not_fn(IsControlId)) == 1};
     bool is_committed = true;
-    for (const std::string& id : report.request_ids) {
-      if (!LacksCrash(mirror_.GetState().FindRequest(id), report.id)) continue;
+    for (const std::string& name : report.request_ids) {
+      const bool is_control = IsControlId(name);
+      const std::string id = name.substr(is_control ? std::strlen(kControlIdPrefix) : 0);
+      const RequestEntry* entry = state.FindRequest(id);
+      if (is_control ? !DiscountOwnCrashes(options_, entry) : !LacksCrash(entry, report.id))
+        continue;
       is_committed = false;
-      if (!writes_.HasSubject(MakeAssignmentKey(id)))
-        writes_.AddMutation(MakeCrashAddition(id, crash));
+      if (writes_.HasSubject(MakeAssignmentKey(id))) continue;
+      writes_.AddMutation(is_control ? MakeCrashDiscount(options_, id)
+                                     : MakeCrashAddition(id, crash));
     }
     if (is_committed) options_.crash_reports->RemoveReport(report.id);
   }

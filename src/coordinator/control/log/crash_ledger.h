@@ -9,7 +9,8 @@
 namespace codedlm::coordinator {
 
 // Moves this coordinator's crash reports into the CrashRecords of their requests, and clears the
-// record of a request that has passed its probation here.
+// record of a request that has passed its probation here. A report also names the requests that
+// were in their control period, unless an isolated request explains the crash.
 class CrashLedger {
  public:
   CrashLedger(const RequestLogOptions& options, Mirror& mirror, WriteQueue& writes)
@@ -27,10 +28,14 @@ class CrashLedger {
   void RecordProgress(const RequestEntry& entry, Duration run_time);
 
  private:
+  void UpdateReportText();
+
   const RequestLogOptions& options_;
   Mirror& mirror_;
   WriteQueue& writes_;
-  bool has_running_requests_ = false;
+  std::vector<std::string> request_ids_;
+  std::vector<std::string> replay_ids_;   // With kReplayIdPrefix.
+  std::vector<std::string> control_ids_;  // With kControlIdPrefix.
 };
 
 }  // namespace codedlm::coordinator

@@ -1,7 +1,6 @@
 // Requests that crash their owners, through whole request logs in virtual time.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
 #include "coordinator/control/state/crash_record.h"
@@ -276,7 +275,7 @@ TEST_F(OwnerCrashTest, KillsThatFollowARequestAndContinueWithoutItRefuseNoReques
   ExpectOutcomes({});
 }
 
-TEST_F(OwnerCrashTest, KnownIssueCrashesThatContinueWithoutARequestRefuseIt) {
+TEST_F(OwnerCrashTest, CrashesThatFollowARequestAndContinueWithoutItRefuseNoRequest) {
   restart_delay_ = std::chrono::seconds(1);
   StartStation();
   SubmitRequests(1, 15000, other_requests_);
@@ -284,8 +283,21 @@ TEST_F(OwnerCrashTest, KnownIssueCrashesThatContinueWithoutARequestRefuseIt) {
     CrashReplica(FindOwner(other_requests_[0]).value_or(count % 3));
     RunFor(5);
   }
-  const RequestState state = (*GetRequest(0, other_requests_[0].id))->state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, RequestState::kRefused), "state");
+  ExpectOutcomes({});
+}
+
+TEST_F(OwnerCrashTest, RandomCrashesRefuseNoRequest) {
+  restart_delay_ = std::chrono::seconds(1);
+  StartStation();
+  SubmitRequests(9, 100000, other_requests_);
+  for (int count = 0; count < 50; ++count) {
+    for (uint32_t id = 0; id < 3; ++id) GetGenerator(id).row_time = std::chrono::milliseconds(100);
+    RunFor(3);
+    CrashReplica(scheduler_.GetRandom().DrawBelow(3));
+    RunFor(1.01);
+  }
+  RunFor(10);
+  EXPECT_EQ(GetLog(0).GetStationStatus().retained_request_count, 0);
 }
 
 TEST_F(OwnerCrashTest, BackgroundRequestIsIsolatedOnlyAfterTheForegroundRequests) {

@@ -30,11 +30,12 @@ class AssignmentPlanner {
         views_(input.views),
         plans_(ListAssignments(input.state)),
         loads_(views_, input.options),
-        prefill_counts_(views_.size()),
-        has_read_request_(std::ranges::any_of(plans_, [this](const PlannedAssignment& plan) {
-          return !IsUnread(plan) && !AwaitsModel(plan) && !plan.GetRequest().spec.is_background;
-        })) {
+        prefill_counts_(views_.size()) {
     for (const PlannedAssignment& plan : plans_) {
+      if (!IsUnread(plan) && !AwaitsModel(plan)) {
+        has_read_request_ = true;
+        has_read_foreground_request_ |= !plan.GetRequest().spec.is_background;
+      }
       if (!plan.assignment.owner_id) continue;
       loads_.AddRequest(*plan.assignment.owner_id, plan.GetRequest());
       CountRunningRequest(plan.GetRequest(), 1);
@@ -154,7 +155,8 @@ class AssignmentPlanner {
   }
 
   bool MustYield(const PlannedAssignment& plan) const {
-    return has_read_request_ && IsUnread(plan);
+    return IsUnread(plan) && (plan.GetRequest().spec.is_background ? has_read_request_
+                                                                   : has_read_foreground_request_);
   }
 
   static size_t CountCrashes(const PlannedAssignment& plan) {
@@ -182,6 +184,7 @@ class AssignmentPlanner {
 
   bool MayLeaveQueue(const PlannedAssignment& plan) const {
     return !AwaitsCrashReport(plan) && !MustYield(plan) && !AwaitsModel(plan) &&
+           !plan.entry->run_record.crashes.IsRequestFatal(input_.options.coordinator_count) &&
            !plan.GetRequest().IsHeldByDrain(input_.state.GetMaintenance());
   }
 
@@ -477,7 +480,8 @@ class AssignmentPlanner {
   std::vector<int64_t> prefill_counts_;  // By coordinator id. See AddPrefillWork.
   std::vector<PromptNames> assigned_prompts_;
   bool has_prefill_counts_ = false;  // Comparing the prompts is left until it is needed.
-  bool has_read_request_;
+  bool has_read_request_ = false;
+  bool has_read_foreground_request_ = false;
   const PlannedAssignment* isolated_plan_ = nullptr;  // Its owner runs no other request.
 };
 

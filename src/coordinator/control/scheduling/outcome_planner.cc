@@ -32,7 +32,8 @@ std::string DescribeStall(const RequestRecord& request, std::span<const Coordina
 std::optional<std::string> FindComputationError(const PlanningInput& input,
                                                 const RequestEntry& entry, bool are_all_alive) {
   const RequestRecord& request = *entry.record;
-  if (entry.run_record.crashes.IsRequestFatal(input.options.coordinator_count)) {
+  if (entry.run_record.crashes.IsRequestFatal(input.options.coordinator_count) &&
+      input.time - entry.assignment_time >= CrashRecord::kControlPeriod) {
     return "its coordinators crashed repeatedly, also while it was their only request";
   }
   if (are_all_alive) {

@@ -1,18 +1,29 @@
 #include "coordinator/control/state/crash_record.h"
 
-#include <set>
+#include <map>
 #include <span>
+#include <utility>
 
 namespace codedlm::coordinator {
 
 bool CrashRecord::IsRequestFatal(uint32_t coordinator_count) const {
   if (crashes.size() < kIsolationCrashCount + 2) return false;
-  std::set<uint32_t> coordinator_ids;
-  for (const OwnerCrash& crash : std::span(crashes).subspan(kIsolationCrashCount)) {
-    if (crash.was_only_request) coordinator_ids.insert(crash.coordinator_id);
+  std::map<uint32_t, int> margins;  // By coordinator id.
+  for (const OwnerCrash& crash : std::span(crashes).subspan(kIsolationCrashCount))
+    margins[crash.coordinator_id] += crash.was_only_request ? 1 : -1;
+  std::erase_if(margins, [](const auto& entry) { return entry.second <= 0; });
+  return margins.size() >= std::min(coordinator_count, 2U) ||
+         (!margins.empty() &&
+          std::cmp_greater_equal(margins.begin()->second, kMaxCrashCount - kIsolationCrashCount));
+}
+
+bool CrashRecord::DiscountCrashes(uint32_t coordinator_id) {
+  bool is_changed = false;
+  for (OwnerCrash& crash : crashes) {
+    if (crash.coordinator_id == coordinator_id)
+      is_changed |= std::exchange(crash.was_only_request, false);
   }
-  return coordinator_ids.size() >= std::min(coordinator_count, 2U) ||
-         (!coordinator_ids.empty() && crashes.size() >= kMaxCrashCount);
+  return is_changed;
 }
 
 uint32_t CrashRecord::ChooseIsolationOwner(const std::vector<uint32_t>& candidates) const {

@@ -16,7 +16,7 @@ struct OwnerCrash {
 
   uint64_t report_id = 0;
   uint32_t coordinator_id = 0;
-  bool was_only_request = false;
+  bool was_only_request = false;  // Cleared by CrashRecord::DiscountCrashes.
 };
 
 // The crashes of a request's owners since it last passed a probation. Kills and power cuts write no
@@ -24,6 +24,9 @@ struct OwnerCrash {
 struct CrashRecord {
   // If only one coordinator can run a request, no second one can confirm that it is the cause.
   static constexpr size_t kMaxCrashCount = kIsolationCrashCount + 6;
+  // A request that IsRequestFatal runs nowhere for this long before its refusal, to show whether
+  // the coordinators also crash without it.
+  static constexpr Duration kControlPeriod = std::chrono::seconds(30);
 
   bool operator==(const CrashRecord&) const = default;
 
@@ -32,8 +35,12 @@ struct CrashRecord {
   }
   bool NeedsIsolation() const { return crashes.size() >= kIsolationCrashCount; }
   // Whether it has crashed two coordinators as their only request, so that no faulty board and no
-  // other request explains the crashes.
+  // other request explains the crashes. A coordinator counts only if those are most of its crashes
+  // since the isolation, so each use of DiscountCrashes doubles the number that it needs.
   bool IsRequestFatal(uint32_t coordinator_count) const;
+  // Call if the coordinator has crashed during the control period. Returns whether that changes the
+  // record.
+  bool DiscountCrashes(uint32_t coordinator_id);
   // An owner clears `crashes` once it has run the request for this long and computed a token. The
   // time doubles at each use, so no interval between crashes hides a fatal request.
   Duration GetProbationTime() const {

@@ -9,6 +9,8 @@ namespace codedlm::coordinator {
 
 // Precedes the id of a request whose replay was running, and not the request itself.
 inline constexpr const char* kReplayIdPrefix = "replay-";
+// Precedes the id of a request that was in its control period; see CrashRecord::kControlPeriod.
+inline constexpr const char* kControlIdPrefix = "control-";
 
 // What a process of this coordinator wrote when it crashed.
 struct CrashReport {
