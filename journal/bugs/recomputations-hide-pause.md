@@ -10,6 +10,8 @@
 - **Fix.** The station also reports a pause if no request has reached a new furthest position for 10 s, although one has had its turn for 3 s. Recomputed rows count as progress until some are lost
   again, because the recovery from a power cut can take minutes. The checker no longer exempts lies in attention.
 - **Cost.** A single stuck request in an otherwise idle station makes `/healthz` return 503. So does a failover during a long recomputation, until any request is back at its furthest position.
-- **Open.** In the second seed, each request's first recomputation computes a few rows and stalls, and each restarts the 10 s. Six of the checker's 20 s are a power cut, after which the clocks have also
-  forgotten the furthest positions. Requiring only 3 s of turn instead of 10 s did not fix it, and neither did ending the exemption at the first lost rows, which came at 19 s.
-- **Tests.** `ProgressClockTest.StationReportsAPauseFromTheSecondRecomputation`, `SimulatorTest.RepeatedRecomputationsAreAPauseOfTheStation` and `KnownIssueFirstRecomputationsDelayThePauseOfTheStation`.
+- **The second seed.** Six of the checker's 20 s are a power cut, and the few rows of each later recomputation restarted the 10 s. Requiring only 3 s of turn did not fix it, and neither did ending the exemption at the first lost rows.
+  Crediting each recomputed row with only 0.5 s did not suffice either. A trace showed why: one prompt had reached position 124 before its first checkpoint, so after the power cut each of its rows was a new furthest position.
+  A replica now credits the rows of a prompt that is older than its process like recomputed ones. All 100 orders of that seed's events pass.
+- **Cost of that.** A station that recomputes fewer than two rows a second, and computes nothing else, reports a pause.
+- **Tests.** `ProgressClockTest.StationReportsAPauseFromTheSecondRecomputation` and `FewRecomputedRowsAfterAPowerCutDoNotHideThePause`, `SimulatorTest.RepeatedRecomputationsAreAPauseOfTheStation` and `FirstRecomputationsDoNotDelayThePauseOfTheStation`.

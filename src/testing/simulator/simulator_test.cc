@@ -239,14 +239,9 @@ TEST_F(SimulatorTest, RepeatedRecomputationsAreAPauseOfTheStation) {
   for (const uint64_t seed : {460'003'691ULL, 20'460'012'707ULL}) RunEventOrders(seed);
 }
 
-// After a power cut, the first recomputation of each request computes a few rows and stalls. Each
-// of them restarts the 10 s after which the station reports its pause.
-TEST_F(SimulatorTest, KnownIssueFirstRecomputationsDelayThePauseOfTheStation) {
-  Scenario scenario = GenerateScenario(20'460'004'424);
-  for (int attempt = 0; attempt < 100; ++attempt, ++scenario.seed) {
-    if (simulator_.RunScenario(scenario).violation.ends_with("reports no pause")) return;
-  }
-  ADD_FAILURE() << "the station reports its pause under each order of the events";
+// After a power cut, the first recomputation of each request computes a few rows and stalls.
+TEST_F(SimulatorTest, FirstRecomputationsDoNotDelayThePauseOfTheStation) {
+  RunEventOrders(20'460'004'424);
 }
 
 // Seven of nine devices are excluded, and coordinator 1 is in quarantine.

@@ -65,6 +65,7 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
   for (const auto& [order, entry] : state.GetActiveRequests()) {
     const RequestRecord& request = *entry->record;
     Clock& clock = clocks[request.id] = clocks_[request.id];
+    clock.is_loaded |= is_first_call_;
     const ProgressCheckpoint& stored = entry->run_record.progress;
     if (clock.checkpoint != stored) clock.ApplyCheckpoint(stored);
 
@@ -89,9 +90,8 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
     has_any_request_advanced_ |= RecordComputation(request, views, elapsed, clock);
   }
   clocks_ = std::move(clocks);
-  if (!has_any_request_advanced_) return;
-  time_since_advance_ = {};
-  has_lost_recomputation_ = false;
+  is_first_call_ = false;
+  if (has_any_request_advanced_) has_lost_recomputation_ = false;
 }
 
 std::string ProgressClock::DescribeStall() const {
@@ -115,7 +115,9 @@ bool ProgressClock::RecordComputation(const RequestRecord& request,
     if (job->has_turn) clock.unsaved_prefill_time += elapsed;
     DeductRecomputation(*job, clock);
   }
-  return clock.RecordPosition(position);
+  if (!clock.RecordPosition(position)) return false;
+  if (!clock.is_loaded || !request.answer.empty()) time_since_advance_ = {};
+  return true;
 }
 
 ProgressClock::AuditActivity ProgressClock::RecordAuditReports(const StationState& state) {
@@ -170,9 +172,10 @@ void ProgressClock::DeductRecomputation(const JobProgress& job, Clock& clock) {
   if (job.pass_row_count <= previous_count) return;
   const uint32_t row_count = job.pass_row_count - previous_count;
   clock.recomputed_row_count += row_count;
-  if (!has_lost_recomputation_) time_since_advance_ = {};
+  const Duration deduction = row_count * options_.max_prefill_token_time;
+  if (!has_lost_recomputation_) time_since_advance_ -= std::min(time_since_advance_, deduction);
   if (clock.recomputed_row_count > kMaxRecomputationCount * clock.furthest_position) return;
-  clock.stalled_time -= std::min(clock.stalled_time, row_count * options_.max_prefill_token_time);
+  clock.stalled_time -= std::min(clock.stalled_time, deduction);
 }
 
 bool ProgressClock::HasTimedOut(const std::string& id) const {

@@ -30,7 +30,8 @@ class ProgressClock {
   // Whether the stalled time requires the request's refusal.
   bool HasTimedOut(const std::string& id) const;
   // Returns a pause reason if no request has advanced for 10 s, although one has had its turn for
-  // 3 s; empty otherwise. Recomputed rows count as an advance until some are lost again.
+  // 3 s; empty otherwise. Each recomputed row takes max_prefill_token_time off those 10 s, until
+  // some are lost again.
   std::string DescribeStall() const;
   // The time for which the request has been held without an interruption.
   Duration GetMaintenanceTime(const std::string& id) const;
@@ -45,6 +46,9 @@ class ProgressClock {
     void ApplyCheckpoint(const ProgressCheckpoint& stored);
 
     uint32_t furthest_position = 0;
+    // The request is older than this process. Its prompt may have been beyond the last checkpoint,
+    // so DescribeStall counts all rows of that prompt as recomputed.
+    bool is_loaded = false;
     Duration stalled_time{};
     // Since furthest_position advanced.
     uint32_t recomputed_row_count = 0;
@@ -78,6 +82,7 @@ class ProgressClock {
 
   const RequestLogOptions& options_;
   std::map<std::string, Clock> clocks_;  // By request id.
+  bool is_first_call_ = true;            // Of AdvanceTime.
   bool is_recovery_expected_ = false;
   bool has_any_request_advanced_ = false;  // In the last call of AdvanceTime.
   Duration time_since_advance_{};          // Of any request; see DescribeStall.

@@ -56,6 +56,22 @@ TEST_F(ProgressClockTest, StationReportsAPauseFromTheSecondRecomputation) {
   EXPECT_EQ(GetLog(1).GetStationStatus().pause_reason, "");
 }
 
+TEST_F(ProgressClockTest, FewRecomputedRowsAfterAPowerCutDoNotHideThePause) {
+  StartPrompt();
+  ComputeRows(0, 100);  // No checkpoint has this position.
+  for (uint32_t id = 0; id < 3; ++id) KillReplica(id);
+  for (uint32_t id = 0; id < 3; ++id) StartReplica(id);
+  job_.computed_token_count = job_.pass_row_count = 0;
+  ReportProgress(1);
+  for (int count = 0; count < 3; ++count) {
+    job_.computed_token_count = ++job_.pass_row_count;
+    ReportProgress(5);
+  }
+  EXPECT_THAT(GetLog(1).GetStationStatus().pause_reason, ::testing::HasSubstr("has advanced"));
+  ComputeRows(3, 1000);
+  EXPECT_EQ(GetLog(1).GetStationStatus().pause_reason, "");
+}
+
 TEST_F(ProgressClockTest, RequestWithoutItsTurnIsNoPauseOfTheStation) {
   StartPrompt();
   job_.has_turn = false;
