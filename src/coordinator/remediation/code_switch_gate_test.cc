@@ -50,8 +50,20 @@ TEST_F(CodeSwitchGateTest, SwitchesAtOnceWithoutAQuorumOrAsTheFirstMover) {
   status_.coordinators[0].state = CoordinatorState::kReady;
   status_.coordinators[2].state = CoordinatorState::kUnavailable;
   EXPECT_FALSE(MaySwitchAfter(10min));
-  status_.coordinators[1].state = CoordinatorState::kRecovering;
+  status_.coordinators[1].state = CoordinatorState::kUnavailable;
   EXPECT_TRUE(MaySwitchAfter(0s));
+}
+
+TEST_F(CodeSwitchGateTest, OnlyALongLossOfTheStoreChangesTheFirstMover) {
+  for (CoordinatorReport& report : status_.coordinators)
+    report.state = CoordinatorState::kRecovering;
+  EXPECT_TRUE(IsServingOutdatedCode(status_));
+  EXPECT_FALSE(MaySwitchAfter(1s));
+  EXPECT_FALSE(MaySwitchAfter(1min));
+  // The heartbeats of the others show the store's return later.
+  status_.coordinators[0].state = CoordinatorState::kReady;
+  EXPECT_FALSE(MaySwitchAfter(1s));
+  EXPECT_TRUE(MaySwitchAfter(5s));
 }
 
 }  // namespace

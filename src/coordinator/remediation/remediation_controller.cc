@@ -61,7 +61,11 @@ bool RemediationController::FinishReencoding(uint32_t engine_count) {
       std::ranges::any_of(view_.status.coordinators, [](const CoordinatorReport& report) {
         return report.state == CoordinatorState::kPaused && report.model_digest == kNoModel;
       });
-  if (!record.is_reencoding || !((can_answer && !is_any_loading) || IsQuorumLost(view_)))
+  loading_wait_time_ = record.is_reencoding && can_answer && is_any_loading
+                           ? loading_wait_time_ + kRemediationTickInterval
+                           : Duration();
+  const bool awaits_loading = is_any_loading && loading_wait_time_ < view_.board_failure_timeout;
+  if (!record.is_reencoding || !((can_answer && !awaits_loading) || IsQuorumLost(view_)))
     return false;
   record.is_reencoding = false;
   ReplaceMaintenanceRecord(record);

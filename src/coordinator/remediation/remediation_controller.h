@@ -45,6 +45,7 @@ class RemediationController {
   RemediationView view_;
   TimePoint observation_time_;          // When the timers last advanced.
   uint32_t previous_engine_count_ = 0;  // At the last tick.
+  Duration loading_wait_time_{};  // In which a re-encoding has waited only for a peer's engine.
   bool is_writing_ = false;
   CallbackGuard guard_;
   PeriodicTimer timer_;

@@ -161,6 +161,17 @@ TEST_F(RemediationControllerTest, CoordinatorThatLoadsLastAcknowledgesRequests) 
   ExpectFullAnswer(OpenStream(1, SubmitRequest(1, spec)), spec);
 }
 
+TEST_F(RemediationControllerTest, CoordinatorThatNeverLoadsDoesNotProlongAReencoding) {
+  StartControllers();
+  KillDevices(2);
+  ASSERT_TRUE(RunUntil([&] { return GetRecord().is_reencoding; }));
+  GetGenerator(1).status.pause_reason = "loading";
+  GetLog(1).SetGeneratorModel(kNoModel, {}, {});
+  engine_count_ = 1;
+  RunFor(120);
+  EXPECT_FALSE(GetRecord().is_reencoding);
+}
+
 TEST_F(RemediationControllerTest, RequestIsRefusedIfTheNewCodeLosesItsQuorumToo) {
   StartControllers();
   KillDevices(2);
