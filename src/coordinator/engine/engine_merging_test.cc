@@ -130,6 +130,31 @@ TEST_F(EngineMergingTest, AnswersArePacedTogetherWhileOtherUsersWaitForPrompts) 
   ExpectReferenceAnswers();
 }
 
+TEST_F(EngineMergingTest, PausedBackgroundJobOfAPeerCausesNoPacing) {
+  model_ = deep_model_.emplace(MakeWavefrontConfig(48)).GetModel();
+  tuning_.spreads_prompts = false;  // So no owner offers rows for slices.
+  block_capacity_ = 30;
+  StartStation();
+  jobs_["background"] = {.request_id = "background",
+                         .tokens = MakePrompt(9, 1),
+                         .prompt_token_count = 1,
+                         .parameters = {.max_token_count = 60},
+                         .is_background = true};
+  ResumeJob(2, "background");
+  WaitForTokens("background", 1);
+  for (const uint32_t owner : {0, 1}) {
+    const std::string id = fmt::format("answer{}", owner);
+    StartJob(owner, id, MakePrompt(owner, 1), 500, id);
+  }
+  WaitForTokens("answer0", 3);
+  const Duration usual_gap = MeasureLargestGap("answer0", 1);
+  for (const std::string id : {"waiting0", "waiting1", "waiting2"})
+    StartJob(0, id, MakePrompt(jobs_.size(), 1), 1500, id);
+  WaitForTokens("answer0", 6);
+  ASSERT_EQ(engines_[0]->status.waiting_job_count, 3);
+  EXPECT_LT(MeasureLargestGap("answer0", 2), 2 * usual_gap);
+}
+
 TEST_F(EngineMergingTest, PausedOwnerDelaysTheOthersByAFractionOfOnePassAndRejoins) {
   StartRecordedStation();
   StartAnswers(40);

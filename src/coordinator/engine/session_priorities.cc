@@ -20,6 +20,7 @@ void SessionTable::AddPriorityLoad(proto::CoordinatorLoad& load) const {
   std::ranges::for_each(admitted_, add_scope);
   std::ranges::for_each(waiting_, add_scope);
   load.set_has_waiting_job(!waiting_.empty());
+  load.set_paused_session_count(paused_.size());
   for (const auto& session : paused_) {
     load.set_session_count(load.session_count() + 1);
     load.set_reserved_block_count(load.reserved_block_count() +
@@ -48,7 +49,8 @@ StationDemand SessionTable::MeasureStationDemand() const {
     demand.answer_count += load.decoding_session_count();
     // An owner offers no rows for slices during a pass of its own prompts.
     demand.has_prompt_pass |=
-        load.offered_row_count() == 0 && load.session_count() > load.decoding_session_count();
+        load.offered_row_count() == 0 &&
+        load.session_count() > load.decoding_session_count() + load.paused_session_count();
   }
   return demand;
 }
