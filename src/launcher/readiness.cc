@@ -41,6 +41,12 @@ std::string DescribeMissingDevices(const std::string& body) {
                      devices.size(), loaded_shard_count, total_shard_count);
 }
 
+bool IsQuarantined(const std::string& body, size_t coordinator_id) {
+  const nlohmann::json::json_pointer pointer(
+      fmt::format("/coordinators/{}/is_quarantined", coordinator_id));
+  return nlohmann::json::parse(body).value(pointer, false);
+}
+
 }  // namespace
 
 std::string DescribeMissingReadiness(const std::vector<net::ServerUrl>& coordinator_urls,
@@ -53,6 +59,8 @@ std::string DescribeMissingReadiness(const std::vector<net::ServerUrl>& coordina
       return fmt::format("coordinator {} is starting ({})", id, status.GetStatus().GetMessage());
     }
     if (std::string missing = DescribeMissingDevices(*status); !missing.empty()) return missing;
+    // Only the operator ends a quarantine, and needs cluster.json for that.
+    if (IsQuarantined(*status, id)) continue;
     const Result<std::string> health =
         FetchBody(coordinator_urls[id], "/healthz", api_key, ca_file);
     if (!health.IsOk()) {

@@ -17,6 +17,7 @@ from audit_support import restart_coordinator, run_verify, start_miscomputing
 from health_support import SMALL_STATION, run_client
 from load_tool.checker import compute_reference_answers
 from load_tool.processes import wait_until
+from station_checks import start_checked_station
 
 FAULTY_ID = 0  # An idle station gives it the first request.
 CHAT_REQUEST = {"messages": [{"role": "user", "content": "Wann säen?"}], "max_tokens": 70}
@@ -144,6 +145,19 @@ def test_every_answer_that_a_coordinator_changes_is_flagged(launch_station, tiny
 
     assert run_client(station, "board", "release", "--coordinator", str(FAULTY_ID)).returncode == 0
     wait_until(lambda: list_quarantined_ids(replica) == [], "the quarantine has ended")
+
+
+def test_station_with_a_quarantine_starts_again(tiny_model, tmp_path):
+    with start_checked_station(tiny_model, tmp_path, SMALL_STATION) as station:
+        start_miscomputing(station, FAULTY_ID, "always")
+        replica = station.replicas[1]
+        for seed in range(20):
+            reply = post_completion(replica, make_request(prompt=[seed, 1], max_tokens=20)).body
+            wait_for_audit(replica, reply["id"])
+            if list_quarantined_ids(replica):
+                break
+    with start_checked_station(tiny_model, tmp_path, SMALL_STATION) as station:
+        assert list_quarantined_ids(station.replicas[1]) == [FAULTY_ID]
 
 
 def test_manual_replacement_revokes_the_blocks_of_the_former_host(launch_station, tiny_model):
