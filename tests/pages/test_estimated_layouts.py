@@ -96,7 +96,7 @@ def test_similar_layout_without_that_meaning_has_no_label(page, page_station):
     narrow_row = [EXACT_HEIGHT, "Rye", make_cell(make_paragraph(narrow_run))]
     rows = [["Product", "Bud", "Fruit"], ["Oil", 1, 2], ["Soap", "Never", 3], ["Lime", 4]]
     for name, content in [
-        ("a.docx", make_striped_table("Against gray mold")),
+        ("a.docx", make_striped_table("Against gray mold in shaded coffee")),
         ("a.docx", make_package(make_table([narrow_row], [2000, 2000], margins))),
         ("a.pdf", make_borderless_table(rows, [50, 140, 230])),
         ("a.pdf", make_borderless_table([["1.", "not", "able"]], [100, 132, 150])),

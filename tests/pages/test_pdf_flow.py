@@ -91,3 +91,12 @@ def test_next_page_has_the_header_and_the_whole_row(
         [HEADER, expected_last_row],
         [HEADER, expected_first_row, "Soap | 9 kg | Dusk"],
     ]
+
+
+def test_rows_in_lower_case_are_never_joined(read_pdf):
+    first_page = format_table("Product|Pest", "neem oil|leaf rust")
+    pages = read_pdf(first_page + format_table("lime|berry borer", "soap|aphids"))
+    assert pages[0][-1] == "neem oil | leaf rust"
+    assert "lime | berry borer" in pages[1]
+    pages = read_pdf(first_page + format_table("|berry borer", "soap|aphids"))
+    assert pages[0][-1] == "neem oil | leaf rust [rows unclear]"

@@ -57,8 +57,9 @@ export function getHighlightName(color) {
 // never decoration. A legend such as "shaded rows" names no hue, so the set then has "shaded".
 export function listLegendHues(text) {
   const plainText = text.replace(/\[(in \w+: |shaded [\w ]+)/g, "");
-  const hasLegend = ([, words]) => {
-    const forms = [`(${words})(\\)? ?[:=]|\\s(${COLORED_NOUNS})(?!\\p{L}))`, `(in|en|em|${COLORED_NOUNS}|${SHADING_WORDS})\\s((are|is|light)\\s)?(${words})(?!\\p{L})`];
+  const hasLegend = ([hue, words]) => {
+    const prefixes = hue === "shaded" ? COLORED_NOUNS : `in|en|em|${COLORED_NOUNS}|${SHADING_WORDS}`;
+    const forms = [`(${words})(\\)? ?[:=]|\\s(${COLORED_NOUNS})(?!\\p{L}))`, `(${prefixes})\\s((are|is|light)\\s)?(${words})(?!\\p{L})`];
     return new RegExp(`(?<!\\p{L})(${forms.join("|")})`, "iu").test(plainText);
   };
   return new Set(Object.entries({...WORDS_BY_HUE, shaded: SHADING_WORDS}).filter(hasLegend).map(([hue]) => hue));

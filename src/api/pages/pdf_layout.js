@@ -142,9 +142,10 @@ function listCurrentHeadings({rows}, nextRows) {
 // the whole text if a sentence continues, and otherwise a mark.
 function joinSplitRow(row, previousRow) {
   const {texts} = row;
-  const continuesSentence = (text) => /^\p{Ll}[\p{L},]*( |[.,;]?$)/u.test(text);
+  // Lower case proves nothing in a column whose cells start with it.
+  const continuesSentence = (text, index) => /^\p{Ll}[\p{L},]*( |[.,;]?$)/u.test(text) && /^\p{Lu}/u.test(previousRow.texts[index]);
   const hasOnlyRemainders = texts.every((text, index) => !text || (!isValue({text}) && /\p{L}\S* \S*\p{L}/u.test(previousRow.texts[index] ?? "")));
-  if (!hasOnlyRemainders || texts.length !== previousRow.texts.length || (texts[0] && !continuesSentence(texts[0]))) return false;
+  if (!hasOnlyRemainders || texts.length !== previousRow.texts.length || (texts[0] && !continuesSentence(texts[0], 0))) return false;
   if (texts.every(Boolean) && !texts.every(continuesSentence)) return false;
   if (texts.some(continuesSentence)) row.texts = previousRow.texts = texts.map((text, index) => `${previousRow.texts[index]} ${text}`.trim());
   else row.mark = previousRow.mark = ROWS_UNCLEAR;
