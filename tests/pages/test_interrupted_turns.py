@@ -92,3 +92,26 @@ def test_stop_during_an_outage_cancels_the_request_afterwards(page, replica):
     with page.expect_request_finished(lambda request: request.method == "DELETE") as cancellation:
         page.unroute("**/v1/requests/**")
     assert cancellation.value.url.endswith("/v1/requests/r")
+
+
+def test_reload_before_the_acknowledgement_repeats_the_same_body(page, replica):
+    held_routes = []
+    page.route("**/v1/chat/completions", lambda route: held_routes.append(route))
+    expect(page.locator("#model")).to_contain_text("Model: ")
+    page.get_by_label("Your question").fill("Frost?")
+    with page.expect_request("**/v1/chat/completions") as first:
+        click_button(page, "Send")
+    model = {"id": "other", "request_defaults": {"temperature": 0.1}}
+    page.route("**/v1/models", lambda route: route.fulfill(json={"data": [model]}))
+    with page.expect_request("**/v1/chat/completions") as second:
+        page.reload()
+    assert second.value.headers["idempotency-key"] == first.value.headers["idempotency-key"]
+    assert second.value.post_data_json == first.value.post_data_json
+
+
+def test_server_error_leaves_an_audit_pending(page, replica):
+    error = {"error": {"message": "internal error"}}
+    page.route("**/v1/requests/*", lambda route: route.fulfill(status=500, json=error), times=1)
+    override_parameters(page, max_tokens=3)
+    complete_turn(page, "Frost?")
+    expect(page.locator(".answer .audit")).to_have_text("Audit passed")
