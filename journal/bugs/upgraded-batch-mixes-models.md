@@ -6,4 +6,5 @@
 - **Fix.** A batch takes a model's digest without a restart only while it has no answers. Answers without a digest count as another model's.
 - **Cost.** A batch that spans the upgrade computes its earlier lines once more, even if the model stays.
 - **Rejected.** Recording the station's model at the upgrade. The model may have changed under 0.5.0, after the batch's first results.
-- **Test.** `BatchRunnerTest.AnswersWithoutAModelDigestAreComputedAgain`.
+- **Replaced.** That fix [lost answers](upgrade-discards-batch-results.md), so the runner now reads their fingerprints.
+- **Test.** `UpgradedBatchTest.AnswersOfAnotherModelAreComputedAgain` and `ModelChangeBeforeTheNextResultReplacesAnswersWithoutAFingerprint`.

@@ -169,6 +169,34 @@ void PlanRestart(BatchValue batch, const std::string& model_digest, store::Trans
   step.puts.push_back(EncodeRecord(batch));
 }
 
+// For the answers that version 0.5.0 has stored. Responses and Messages name no fingerprint.
+Result<bool> HasAnswerOfAnotherModel(const ValueTree& values, const BatchValue& batch,
+                                     const std::string& model_digest) {
+  constexpr std::string_view kPrefix = R"("system_fingerprint":")";
+  const std::string fingerprint =
+      coordinator::FormatModelFingerprint(ReadDigest(model_digest).value_or(Digest()));
+  const std::string directory = UserKeys(batch.header().user())
+                                    .MakeDataDirectory(MakeResultFileId(batch, /*is_error=*/false));
+  for (const ValueTree::Entry& entry : values.ListEntries(directory)) {
+    CODEDLM_ASSIGN_OR_RETURN(const std::string_view text, entry.DecodeContent());
+    const size_t index = text.find(kPrefix);
+    if (index != std::string_view::npos &&
+        !text.substr(index + kPrefix.size()).starts_with(fingerprint))
+      return true;
+  }
+  return false;
+}
+
+// Gives `batch` the `model_digest`, and returns true, unless it has answers of another model.
+Result<bool> TryAssignModel(const ValueTree& values, BatchValue& batch,
+                            const std::string& model_digest) {
+  if (!batch.model_digest().empty()) return batch.model_digest() == model_digest;
+  CODEDLM_ASSIGN_OR_RETURN(const bool has_other_answer,
+                           HasAnswerOfAnotherModel(values, batch, model_digest));
+  if (!has_other_answer) batch.set_model_digest(model_digest);
+  return !has_other_answer;
+}
+
 Status PlanResults(const StationState& state, BatchValue batch,
                    const std::vector<LineResult>& results, int64_t unix_seconds,
                    store::Transaction& step) {
@@ -267,14 +295,30 @@ Mutation MakeResultCommit(const BatchValue& batch,
     const ValueTree& values = state.GetBatchValues();
     CODEDLM_ASSIGN_OR_RETURN(BatchValue current, ReadRecord<BatchValue>(values, key));
     if (current.state() != BatchValue::ACTIVE) return {};
-    // Answers that version 0.5.0 has stored have no model_digest, so they count as another model's.
-    if (current.model_digest().empty() && current.outputs().line_count() == 0)
-      current.set_model_digest(model_digest);
-    if (!model_digest.empty() && model_digest != current.model_digest()) {
-      PlanRestart(std::move(current), model_digest, step);
-      return {};
+    if (!model_digest.empty()) {
+      CODEDLM_ASSIGN_OR_RETURN(const bool has_model, TryAssignModel(values, current, model_digest));
+      if (!has_model) {
+        PlanRestart(std::move(current), model_digest, step);
+        return {};
+      }
     }
     return PlanResults(state, std::move(current), *results, unix_seconds, step);
+  });
+}
+
+Mutation MakeModelAssignment(const BatchValue& batch, const std::string& model_digest) {
+  const std::string key = MakeRecordKey(batch);
+  return MakeMutation(key, [=](const StationState& state, store::Transaction& step) -> Status {
+    const ValueTree& values = state.GetBatchValues();
+    CODEDLM_ASSIGN_OR_RETURN(BatchValue current, ReadRecord<BatchValue>(values, key));
+    if (current.state() != BatchValue::ACTIVE || !current.model_digest().empty()) return {};
+    CODEDLM_ASSIGN_OR_RETURN(const bool has_model, TryAssignModel(values, current, model_digest));
+    if (has_model) {
+      step.puts.push_back(EncodeRecord(current));
+    } else {
+      PlanRestart(std::move(current), model_digest, step);
+    }
+    return {};
   });
 }
 

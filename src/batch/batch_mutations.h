@@ -41,6 +41,10 @@ struct LineResult {
 coordinator::Mutation MakeResultCommit(const proto::BatchValue& batch,
                                        std::shared_ptr<const std::vector<LineResult>> results,
                                        int64_t unix_seconds);
+// For a batch that version 0.5.0 has started, and so has no model_digest. Deletes its results only
+// if an answer's system_fingerprint names another model.
+coordinator::Mutation MakeModelAssignment(const proto::BatchValue& batch,
+                                          const std::string& model_digest);
 // `error_code` is empty if a user cancels the batch.
 coordinator::Mutation MakeBatchCancellation(const proto::BatchValue& batch, int64_t unix_seconds,
                                             std::string error_code = "",

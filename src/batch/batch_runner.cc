@@ -100,6 +100,7 @@ Status BatchRunner::UpdateRuns(const coordinator::StationStatus& station) {
       continue;
     }
     active_ids.insert(batch.header().id());
+    AssignMissingModel(batch);
     // A batch that waits for room leaves its open lines to the others.
     if (!is_held && quota.CheckRoomForResult(batch).IsOk()) {
       runs_[batch.header().id()].batch = batch;
@@ -117,6 +118,14 @@ Status BatchRunner::UpdateRuns(const coordinator::StationStatus& station) {
   CancelObsoleteRequests(active_ids);
   ReleaseObsoleteAnswers(active_ids);
   return {};
+}
+
+// This cannot wait for the batch's next result, because the model may change before that.
+void BatchRunner::AssignMissingModel(const proto::BatchValue& batch) {
+  if (batch.model_digest().empty() && batch.outputs().line_count() > 0 &&
+      model_digest_ != coordinator::kNoModel) {
+    CommitOnce(MakeModelAssignment(batch, std::string(ViewText(model_digest_))));
+  }
 }
 
 bool BatchRunner::IsKeyRevoked(const proto::BatchValue& batch) const {

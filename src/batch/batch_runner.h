@@ -71,6 +71,7 @@ class BatchRunner {
   const ValueTree& GetValues() const { return log_.GetState().GetBatchValues(); }
   void RunTick();
   Status UpdateRuns(const coordinator::StationStatus& station);
+  void AssignMissingModel(const proto::BatchValue& batch);
   bool IsKeyRevoked(const proto::BatchValue& batch) const;
   void CancelObsoleteRequests(const std::set<std::string>& active_batch_ids);
   void ReleaseObsoleteAnswers(const std::set<std::string>& active_batch_ids);

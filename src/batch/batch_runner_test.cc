@@ -305,17 +305,48 @@ TEST_F(BatchRunnerTest, ResultOfAnotherModelReplacesAllEarlierOnes) {
   ExpectAllResults(batch, 3);
 }
 
-// Version 0.5.0 stores results without a model_digest.
-TEST_F(BatchRunnerTest, AnswersWithoutAModelDigestAreComputedAgain) {
-  SetPauseReason("no devices");
-  const BatchValue batch = CreateBatch(3);
-  EXPECT_TRUE(CommitResults(batch, {{.line_number = 1, .text = "old"}}).IsOk());
+class UpgradedBatchTest : public BatchRunnerTest {
+ protected:
+  // Returns a batch of two lines, of which version 0.5.0 has stored the first with `body`.
+  BatchValue CreateStartedBatch(const Json& body) {
+    SetPauseReason("no devices");
+    BatchValue batch = CreateBatch(2);
+    const std::string text = FormatJson({{"response", {{"body", body}}}});
+    EXPECT_TRUE(CommitResults(batch, {{.line_number = 1, .text = text}}).IsOk());
+    return batch;
+  }
+
+  Digest GetModelDigest() { return GetLog(2).GetStationStatus().coordinators[2].model_digest; }
+};
+
+TEST_F(UpgradedBatchTest, AnswersOfTheStationsModelAreKept) {
+  const std::string fingerprint = coordinator::FormatModelFingerprint(GetModelDigest());
+  // Responses and Messages have no fingerprint.
+  for (const Json& body : {Json{{"system_fingerprint", fingerprint}}, Json::object()}) {
+    const BatchValue batch = CreateStartedBatch(body);
+    const std::string digest(ViewText(GetModelDigest()));
+    EXPECT_TRUE(
+        CommitResults(batch, {{.line_number = 2, .text = "new", .model_digest = digest}}).IsOk());
+    EXPECT_EQ(ReadBatch(batch).outputs().line_count(), 2);
+  }
+}
+
+TEST_F(UpgradedBatchTest, AnswersOfAnotherModelAreComputedAgain) {
+  const BatchValue batch = CreateStartedBatch({{"system_fingerprint", "0123456789abcdef"}});
+  RunFor(2);
+  EXPECT_FALSE(HasResult(GetValues(), batch, 1));
+  SetPauseReason("");
+  ExpectAllResults(batch, 2);
+}
+
+TEST_F(UpgradedBatchTest, ModelChangeBeforeTheNextResultReplacesAnswersWithoutAFingerprint) {
+  const BatchValue batch = CreateStartedBatch(Json::object());
+  RunFor(2);
+  EXPECT_TRUE(HasResult(GetValues(), batch, 1));
   EXPECT_TRUE(
       CommitResults(batch, {{.line_number = 2, .text = "new", .model_digest = "new"}}).IsOk());
   EXPECT_FALSE(HasResult(GetValues(), batch, 1));
   EXPECT_TRUE(HasResult(GetValues(), batch, 2));
-  SetPauseReason("");
-  ExpectAllResults(batch, 3);
 }
 
 TEST_F(BatchRunnerTest, DeletedFilesCountUntilTheStoreHasCompactedThem) {
