@@ -1,5 +1,6 @@
 #include "coordinator/self_check/code_image.h"
 
+#include <elf.h>
 #include <gmock/gmock.h>
 
 #include "base/file.h"
@@ -85,6 +86,18 @@ TEST(StoredDigestsTest, LibraryThatWasDamagedBeforeTheCaptureIsDetected) {
                 ::testing::HasSubstr(library.path.string()));
   }
   EXPECT_TRUE(VerifyLibraryChecksums(image, record_path).IsOk());
+}
+
+TEST(StoredDigestsTest, LibraryThatWasStrippedAgainIsANewLibrary) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path record_path = directory.GetPath() / "record";
+  const CodeImage image = CodeImage::Capture();
+  ASSERT_TRUE(VerifyLibraryChecksums(image, record_path).IsOk());
+  const uint8_t* offset_byte =
+      image.GetObjects().back().segments[0].bytes.data() + offsetof(Elf64_Ehdr, e_shoff);
+  FlipReadOnlyBit(offset_byte);
+  EXPECT_EQ(VerifyLibraryChecksums(CodeImage::Capture(), record_path).GetMessage(), "");
+  FlipReadOnlyBit(offset_byte);
 }
 
 TEST(StoredDigestsTest, DamagedOrUnwritableRecordFailsNoLibrary) {

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/auxv.h>
 
+#include <cstring>
 #include <map>
 #include <span>
 #include <sstream>
@@ -57,13 +58,21 @@ std::string ComputeLibraryChecksum(const CodeImage::Object& library) {
   return FormatHex(hasher.FinishDigest());
 }
 
+// Stripping a library again keeps its build ID, but changes e_shoff in its first segment.
+std::string FormatLibraryId(const CodeImage::Object& library) {
+  Elf64_Ehdr header{};
+  if (!library.segments.empty() && library.segments[0].bytes.size() >= sizeof(header))
+    std::memcpy(&header, library.segments[0].bytes.data(), sizeof(header));
+  return fmt::format("{}-{:x}", library.build_id, header.e_shoff);
+}
+
 // The third field keeps a damaged line from failing an intact library.
 std::string FormatRecordLine(const std::string& build_id, const std::string& checksum) {
   const std::string fields = fmt::format("{} {}", build_id, checksum);
   return fmt::format("{} {:016x}", fields, ComputeCodeChecksum(ViewBytes(fields)));
 }
 
-// Returns the checksums by build ID.
+// Returns the checksums by FormatLibraryId.
 std::map<std::string, std::string> ParseLibraryRecord(const std::string& text) {
   std::map<std::string, std::string> checksums;
   std::istringstream lines(text);
@@ -101,14 +110,14 @@ Status VerifyLibraryChecksums(const CodeImage& image, const std::filesystem::pat
   for (const CodeImage::Object& library : std::span(image.GetObjects()).subspan(1)) {
     if (library.build_id.empty()) continue;
     const std::string checksum = ComputeLibraryChecksum(library);
-    const auto recorded = recorded_checksums.find(library.build_id);
+    const auto recorded = recorded_checksums.find(FormatLibraryId(library));
     if (recorded != recorded_checksums.end() && recorded->second != checksum) {
       return MakeError(StatusCode::kCorruption,
                        "library {} differs from its checksum in {}; reinstall its package and "
                        "reboot, and delete that file if this error remains",
                        library.path.string(), record_path.string());
     }
-    new_text += FormatRecordLine(library.build_id, checksum) + "\n";
+    new_text += FormatRecordLine(FormatLibraryId(library), checksum) + "\n";
   }
   if (new_text == old_text) return {};
   if (const Status status = WriteFileAtomically(record_path, {ViewBytes(new_text)}); !status.IsOk())
