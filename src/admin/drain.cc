@@ -48,6 +48,24 @@ bool ReadDrainFlag(const client::StationClient& client, const char* key) {
   return state.IsOk() && state->value(key, false);
 }
 
+// A coordinator of 0.5.0 reports neither the tokens that a drain waits for nor those of its audits.
+// Beside one, any token counts as progress, and so does a pending audit unless the station is
+// paused.
+std::string DescribeDrainProgress(const client::StationClient& client, const Json& token_count) {
+  const Result<Json> status = client.FetchJsonOnce({.path = "/v1/status"});
+  if (!status.IsOk() || GetClusterVersion(*status) > coordinator::kClusterVersion5)
+    return FormatTokenProgress(token_count);
+  uint64_t total_count = token_count.is_number() ? token_count.get<uint64_t>() : 0;
+  for (const Json& entry : status->at("coordinators")) {
+    for (const char* key : {"generated_tokens", "prefilled_tokens"})
+      total_count += entry.value(key, uint64_t{0});
+  }
+  const Json& seconds = GetMember(GetMember(*status, "audits"), "longest_wait_seconds");
+  const bool has_audit = seconds > 0 && GetMember(*status, "health") != "paused";
+  return FormatTokenProgress(total_count) +
+         (has_audit ? fmt::format("; an audit has been pending for {} s", seconds.dump()) : "");
+}
+
 // As the `poll` of WaitForCompletion. Coordinator `id` is the current one of `client`.
 Result<std::string> AdvanceCoordinatorDrain(const client::StationClient& client, size_t id) {
   CODEDLM_ASSIGN_OR_RETURN(const Json state,
@@ -59,7 +77,7 @@ Result<std::string> AdvanceCoordinatorDrain(const client::StationClient& client,
   if (state.at("owned_requests") != 0 || client_count > 0) {
     return fmt::format("draining coordinator {}: it owns {} requests, and {} clients wait on it{}",
                        id, state.at("owned_requests").dump(), state.at("open_answers").dump(),
-                       FormatTokenProgress(GetMember(state, "awaited_tokens")));
+                       DescribeDrainProgress(client, GetMember(state, "awaited_tokens")));
   }
   return std::string();
 }
@@ -144,11 +162,12 @@ void EndCoordinatorDrain(client::StationClient client, size_t id) {
 Status DrainStation(client::StationClient& client, Duration timeout, bool is_for_upgrade) {
   CODEDLM_RETURN_IF_ERROR(FetchBestStatus(client).GetStatus());
   const bool was_drained = ReadDrainFlag(client, "is_station_drained");
-  const auto describe_drain = [](const Json& state) {
+  const auto describe_drain = [&client](const Json& state) {
     const Json& count = state.at("running_requests");
-    return count == 0 ? std::string()
-                      : fmt::format("draining the station: {} requests run{}", count.dump(),
-                                    FormatTokenProgress(GetMember(state, "running_tokens")));
+    return count == 0
+               ? std::string()
+               : fmt::format("draining the station: {} requests run{}", count.dump(),
+                             DescribeDrainProgress(client, GetMember(state, "running_tokens")));
   };
   // Each POST writes to the store, so only the first and the last poll send one.
   bool has_started = false;

@@ -53,14 +53,17 @@ std::string FindCoordinatorObstacle(const Json& status, StatusNode node,
       })) {
     return "it runs several coordinators";
   }
-  bool has_successor = false;
+  size_t successor_count = 0;
   for (const StatusNode other : ListRemainingNodes(status, true, stopped_nodes)) {
     if (other.IsDrained(status)) {
       return other.GetName() + " is drained; restart it first, or run 'codedlm resume'";
     }
-    has_successor |= CanAnswer(status, other);
+    successor_count += CanAnswer(status, other) ? 1 : 0;
   }
-  return has_successor || !CanAnswer(status, node) ? "" : "no other coordinator can answer";
+  if (!CanAnswer(status, node)) return {};
+  if (successor_count == 1 && GetMember(GetMember(status, "audits"), "are_required") == true)
+    return "each answer needs two auditors, and only one other coordinator can audit";
+  return successor_count > 0 ? "" : "no other coordinator can answer";
 }
 
 std::string FindDeviceObstacle(const Json& status, const StatusNodes& stopped_nodes) {

@@ -46,6 +46,22 @@ TEST(RestartCheckTest, CoordinatorInQuarantineIsNoSuccessor) {
               ::testing::HasSubstr("no other coordinator can answer"));
 }
 
+TEST(RestartCheckTest, RequiredAuditsNeedTwoRemainingCoordinators) {
+  Json status = Json::parse(R"({
+      "code": {"n": 1, "k": 1, "f": 0},
+      "model": {"digest": "00"},
+      "coordinators": [
+          {"state": "impaired", "is_quarantined": true}, {"state": "ready"}, {"state": "ready"}],
+      "devices": [{"state": "ready"}]})");
+  const StatusNodes nodes = {{.is_coordinator = true, .id = 2}};
+  EXPECT_EQ(FindRestartObstacle(status, nodes), "");
+  status["audits"]["are_required"] = true;
+  EXPECT_THAT(FindRestartObstacle(status, nodes), ::testing::HasSubstr("needs two auditors"));
+  EXPECT_EQ(FindRestartObstacle(status, {{.is_coordinator = true, .id = 0}}), "");
+  status["coordinators"][0]["is_quarantined"] = false;
+  EXPECT_EQ(FindRestartObstacle(status, nodes), "");
+}
+
 TEST(RestartCheckTest, ReencodedStationNeedsTheReadQuorumOfWitnesses) {
   Json status = Json::parse(R"({
       "code": {"n": 7, "k": 2, "f": 1},

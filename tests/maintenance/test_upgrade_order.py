@@ -5,7 +5,7 @@ import json
 import re
 import subprocess
 import threading
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
@@ -162,6 +162,25 @@ def list_device_names(first_id):
 def run_drain(station, *arguments, timeout_seconds=0):
     command = [get_binary_path(), "drain", *arguments, "--timeout-seconds", timeout_seconds]
     run_command(*command, "--url", station.urls[0], "--api-key", "key")
+
+
+@pytest.mark.parametrize("work", ["answer", "audit", "paused audit"])
+def test_work_of_a_legacy_coordinator_is_progress_of_a_drain(station, work):
+    station.open_answer_count = 1
+    poll_counts = itertools.count(1)
+
+    def format_status(coordinator_id):
+        status = MockStation.format_status(station, coordinator_id)
+        count = next(poll_counts) if station.drained_ids else 0
+        station.open_answer_count = int(count < 12)  # At 5 polls a second, twice the timeout.
+        status["coordinators"][1]["generated_tokens"] = count if work == "answer" else 0
+        status["audits"] = {"longest_wait_seconds": 0 if work == "answer" else count}
+        return status | {"health": "paused" if work == "paused audit" else "ok"}
+
+    station.format_status = format_status
+    failure = pytest.raises(LoadToolError, match="no progress for 1 s")
+    with failure if work == "paused audit" else nullcontext():
+        run_drain(station, "--coordinator", 0, timeout_seconds=1)
 
 
 def test_coordinators_precede_the_devices(station, tmp_path):
