@@ -8,7 +8,10 @@
   follows within 15 s of the suspension, it removes the address too, and restores it only if the suspension ends and no other machine answers for it.
 - **Rejected.** Removal at the suspension would cut the board off before the reply that permits the erasure. Removal only while another machine answers would block a
   successor that boots later.
-- **Cost.** A board without a second address is unreachable afterwards. A restored address lacks its routes until the network manager or a reboot adds them. Until the
-  removal, both boards answer for up to 15 s.
+- **Cost.** Until the removal, both boards answer for up to 15 s.
+- **Also fixed.** The kernel deletes an address's routes with it, so a restored address had no gateway. The agent now saves and restores the interface's routes
+  (`HostAddressesTest.RestoredStaticAddressHasItsRoutes`).
+- **Open.** A board without a second address is unreachable afterwards. Any address that the agent chose could belong to a machine that is off, or to the DHCP range.
+  `test_board_keeps_an_address_after_it_has_released_its_only_one` is expected to fail.
 - **Tests.** `test_replaced_coordinator_releases_a_static_address` and `test_replaced_coordinator_releases_a_static_address_that_blocks_its_successor` in
   `tests/boards/test_maintenance_waits.py`.

@@ -45,6 +45,18 @@ std::string DescribePendingNodes(const Json& status) {
   return text;
 }
 
+// The command does not wait for these.
+std::string DescribeUnavailableNodes(const Json& status) {
+  std::string text;
+  for (const StatusNode node : ListStatusNodes(status)) {
+    if (node.GetState(status) != "unavailable") continue;
+    text += fmt::format(
+        "\n{} does not serve it yet: it is unavailable, and gets the model when it returns",
+        node.GetName());
+  }
+  return text;
+}
+
 class ModelInstaller {
  public:
   ModelInstaller(client::StationClient& client, const model::ModelFileReader& model,
@@ -268,7 +280,7 @@ class ModelInstaller {
         "Uploaded {}.{}",
         model_.GetIndex().name, digest_, serving_count, coordinator_count,
         count_nodes("devices", "ready"), status.at("devices").size(),
-        FormatByteProgress(uploaded_bytes_), pending_nodes);
+        FormatByteProgress(uploaded_bytes_), pending_nodes + DescribeUnavailableNodes(status));
     return std::string();
   }
 

@@ -26,7 +26,7 @@ constexpr const char* kEpochReason =
 
 MemberAction MakeWait(std::string reason) { return {.wait_reason = std::move(reason)}; }
 
-// A full disk explains a failing member, and a fresh copy would fail too.
+// A full or read-only disk explains a failing member, and a fresh copy would fail too.
 bool IsDataSuspected(const proto::MemberState& state) {
   return state.is_failing() && !state.lacks_space();
 }

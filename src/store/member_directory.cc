@@ -1,5 +1,7 @@
 #include "store/member_directory.h"
 
+#include <sys/statvfs.h>
+
 #include <algorithm>
 #include <cstring>
 #include <string_view>
@@ -154,9 +156,9 @@ void MemberDirectory::RotateLogFile() const {
 }
 
 uint64_t MemberDirectory::GetFreeBytes() const {
-  std::error_code error;
-  const fs::space_info space = fs::space(root_, error);
-  return error ? 0 : space.available;
+  struct statvfs volume {};
+  if (statvfs(root_.c_str(), &volume) != 0 || (volume.f_flag & ST_RDONLY) != 0) return 0;
+  return uint64_t{volume.f_bavail} * volume.f_frsize;
 }
 
 }  // namespace codedlm::store

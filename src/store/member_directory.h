@@ -52,7 +52,7 @@ class MemberDirectory {
     return store::ScanLog(GetWriteAheadLogDirectory(), previous);
   }
   virtual Status CommitLogTail() const { return store::CommitLogTail(GetWriteAheadLogDirectory()); }
-  virtual uint64_t GetFreeBytes() const;
+  virtual uint64_t GetFreeBytes() const;  // 0 on a read-only file system.
   virtual void RotateLogFile() const;
 
  private:

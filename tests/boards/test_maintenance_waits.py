@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import time
 
+import pytest
 from board_network import (
     APPROVAL,
     COORDINATOR_HOSTS,
@@ -146,16 +147,42 @@ def test_model_change_can_be_undone_in_a_drained_station(network, other_model):
     network.check_answer()
 
 
+@pytest.mark.xfail(
+    strict=True, reason="the first switch cannot be abandoned", raises=AssertionError
+)
+def test_undone_model_change_of_a_drained_station_never_serves(network, other_model):
+    [board] = network.set_up_minimal_station(1)
+    client = network.connect_client()
+    network.run_on_station("model", "install", "model")
+    first_digest = client.fetch_json("/v1/maintenance")["model_digest"]
+    switch_count = board.read_log().count("switching to model")
+    network.run_on_station("drain", "--station")
+    body = {"prompt": "Maize", "max_tokens": 16, "stream": True}
+    with client.send_request("POST", "/v1/completions", body) as response:
+        for model in (other_model, "model"):
+            network.run_on_station("model", "install", model)
+        network.run_on_station("resume")
+        response.read()
+    wait_until(
+        lambda: client.fetch_json("/v1/maintenance")["model_digest"] == first_digest,
+        "the station has returned to the first model",
+    )
+    assert board.read_log().count("switching to model") == switch_count
+
+
 def test_coordinator_with_a_read_only_card_blocks_no_model(network, other_model):
     board = network.set_up_minimal_station(3)[2]
     board.switch_off()
     network.wait_for_states({"coordinator-2": "unavailable"})
+    copy_count = board.read_log().count("copying the store")
     board.switch_on("read-only")
     network.wait_for_states({"coordinator-2": "recovering"})
     output = network.run_on_station("model", "install", other_model, "--timeout-seconds", 16)
     assert "coordinator 2 does not serve it yet" in output
     network.model = other_model
     network.check_answer()
+    # The leader would remove this intact member, although it cannot store a new copy.
+    assert board.read_log().count("copying the store") == copy_count
 
 
 def test_device_that_cannot_load_its_shards_fails_no_installation(network, other_model):
@@ -214,3 +241,13 @@ def test_replaced_coordinator_releases_a_static_address_that_blocks_its_successo
     wait_until(lambda: COORDINATOR_HOSTS[1] in spare.list_addresses(), "the successor has it")
     assert not board.list_addresses()
     network.wait_for_states()
+
+
+@pytest.mark.xfail(strict=True, reason="the agent knows no other address", raises=AssertionError)
+def test_board_keeps_an_address_after_it_has_released_its_only_one(network):
+    network.run_codedlm("cooperative", "init", "--directory", "cooperative")
+    board = network.add_board("replaced", COORDINATOR_HOSTS[1])
+    board.directory.mkdir()
+    (board.directory / "released-address").write_text(board.address)
+    board.switch_on().wait_for_log("belongs to the coordinator's successor")
+    assert board.list_addresses()
