@@ -6,7 +6,7 @@ add_executable(codedlm ${sources})
 set_target_properties(codedlm PROPERTIES UNITY_BUILD ON)  # Compiles the header-only CLI11 once.
 set(libraries
   codedlm_api codedlm_boards codedlm_client codedlm_coding codedlm_cooperative
-  codedlm_coordinator_node codedlm_device codedlm_import codedlm_launcher codedlm_admin
+  codedlm_coordinator_node codedlm_device codedlm_http codedlm_import codedlm_launcher codedlm_admin
   codedlm_library
   codedlm_model codedlm_net codedlm_proxy codedlm_reference_stream codedlm_request codedlm_sizing
   codedlm_schema codedlm_station codedlm_text)

@@ -100,17 +100,39 @@ CommandRegistration::Action DefineInit(CLI::App& command) {
   };
 }
 
+// Without `selected_node`, this skips boards, which get their certificates at their approval.
+Status CheckGenerations(const station::StationDirectory& directory, const Json& boards,
+                        std::optional<station::NodeName> selected_node) {
+  for (const Json& entry : boards.at("nodes")) {
+    const station::NodeName node{
+        entry.at("role") == "device" ? net::NodeRole::kDevice : net::NodeRole::kCoordinator,
+        entry.at("id")};
+    if (selected_node ? *selected_node != node : !entry.at("serial").is_null()) continue;
+    CODEDLM_ASSIGN_OR_RETURN(const uint32_t generation, directory.ReadIssuedGeneration(node));
+    if (generation >= entry.at("generation")) continue;
+    return MakeError(StatusCode::kConflict,
+                     "the station has generation {} of {}, and this directory has the revoked "
+                     "generation {}. Use its current copy, or run `codedlm replace --{} {}`",
+                     entry.at("generation").dump(), station::FormatNodeName(node), generation,
+                     net::GetRoleName(node.role), node.id);
+  }
+  return {};
+}
+
 // A station that does not answer later ignores the files of an outdated directory.
-Status CheckEditedSpec(const station::StationDirectory& directory, bool allows_unsafe_layout) {
+Status CheckEditedSpec(const station::StationDirectory& directory, const NodeSelection& selection) {
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadSpec());
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec enrolled_spec, directory.ReadEnrolledSpec());
   CODEDLM_RETURN_IF_ERROR(admin::CheckVoterCount(enrolled_spec, spec));
-  if (!allows_unsafe_layout)
+  if (!selection.allows_unsafe_layout)
     CODEDLM_RETURN_IF_ERROR(admin::CheckLiarTolerance(enrolled_spec, spec));
   CODEDLM_RETURN_IF_ERROR(station::CheckAddressesAreCurrent(directory, enrolled_spec, spec));
   const Result<std::optional<admin::SpecReply>> reply = admin::FetchSpec(directory);
   if (!reply.IsOk() || !*reply) return {};
-  return admin::CheckDirectoryIsCurrent(directory, (*reply)->record);
+  CODEDLM_RETURN_IF_ERROR(admin::CheckDirectoryIsCurrent(directory, (*reply)->record));
+  if (!(*reply)->has_store) return {};
+  const Result<Json> boards = (*reply)->client.FetchJsonOnce({.path = "/v1/boards"});
+  return boards.IsOk() ? CheckGenerations(directory, *boards, selection.node) : Status();
 }
 
 CommandRegistration::Action DefineEnroll(CLI::App& command) {
@@ -119,7 +141,7 @@ CommandRegistration::Action DefineEnroll(CLI::App& command) {
                    "Accept a change of max_faulty_count to 0");
   return [selection] {
     const station::StationDirectory directory(selection->directory);
-    CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(directory, selection->allows_unsafe_layout));
+    CODEDLM_RETURN_IF_ERROR(CheckEditedSpec(directory, *selection));
     return PrintReport(station::EnrollNodes(directory, selection->node));
   };
 }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "net/http/http_server.h"
 #include "station/cooperative_registry.h"
 
 namespace codedlm::cli {
@@ -17,6 +18,7 @@ inline CommandRegistration::Action DefineRegistryAction(
       ->envname("CODEDLM_COOPERATIVE")
       ->required();
   return [path, run = std::move(run)]() -> Status {
+    net::RaiseOpenFileLimit();  // These commands call all coordinators of all stations at once.
     CODEDLM_ASSIGN_OR_RETURN(const auto directory, station::CooperativeDirectory::Open(*path));
     CODEDLM_ASSIGN_OR_RETURN(auto cooperative, station::CooperativeRegistry::Open(directory));
     return run(cooperative);

@@ -260,3 +260,21 @@ def test_a_browser_that_trusts_the_root_approves_a_board_with_one_click(network,
         expect(page.locator("#admission")).to_have_text(f"Board {spare.serial} is now device-2.")
     network.wait_for_states()
     network.check_answer()
+
+
+@requires_root
+@pytest.mark.xfail(
+    strict=True, raises=ssl.SSLCertVerificationError, reason="no clock is known to be right"
+)
+def test_renewal_with_a_clock_that_is_ahead_installs_a_valid_certificate(network):
+    network.set_up_minimal_station(1)
+    command = (
+        get_binary_path(),
+        "cooperative",
+        "renew",
+        "--cooperative",
+        network.directory / "cooperative",
+    )
+    with suppress(LoadToolError):
+        run_command(*make_clock_launcher(days=30), *command)
+    fetch_expiry_time(network.connect_client())

@@ -201,6 +201,44 @@ def test_replacement_of_a_device_needs_the_store_and_an_approval_revokes_it(netw
     check_manual_device_is_refused(network)
 
 
+def test_renewal_needs_more_descriptors_than_the_soft_limit(network):
+    start_manual_station(network)
+    command = ("cooperative", "renew", "--cooperative", network.directory / "cooperative")
+    assert run_command("prlimit", "--nofile=8:", get_binary_path(), *command).count("valid") == 3
+
+
+def set_up_manual_device(network):
+    """The coordinator is a board."""
+    network.create_station(*ONE_DEVICE, *RELATIVE_DEVICE_DATA, coordinator_count=1)
+    _, device = (network.add_board(serial).switch_on() for serial in "ab")
+    network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a")
+    network.back_up_cooperative()
+    device.write_blank_image()
+    network.run_on_station("replace", "--device", 0)
+    network.install_node(device, "device", 0)
+    device.wait_for_log("serving slot")
+    network.wait_for_states()
+
+
+def test_enroll_in_a_backup_writes_no_revoked_generation(network):
+    set_up_manual_device(network)
+    for selection in (("--device", 0), ()):
+        with pytest.raises(LoadToolError, match=r"generation 1 of device-0.*replace --device 0"):
+            network.run_codedlm("enroll", *selection, "--directory", BACKUP)
+        network.run_on_station("enroll", *selection)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="only a board reports a device's files", raises=pytest.fail.Exception
+)
+def test_repeated_update_fails_while_a_manual_device_lacks_the_change(network):
+    set_up_manual_device(network)
+    network.add_option("device", "thread_count = 1")
+    for _ in range(2):
+        with pytest.raises(LoadToolError, match="device-0, which lacks the change"):
+            network.run_on_station(*UPDATE, "--all-at-once")
+
+
 def test_hosts_get_a_key_from_the_store_and_options_from_their_directories(network):
     hosts = start_manual_station(network)
     network.back_up_cooperative()
