@@ -10,7 +10,6 @@
 - **Wrong guess.** A copy with a rollout seemed able to restart a finished one from an old card. But only a copy that is later than the store changes it, and the
   write removes the mark.
 - **Rejected.** A rollout for every later copy would let a restored store roll back to a configuration from before its backup.
-- **Cost.** An update ends up to 2 s later. After a change of addresses without the store, the station never rolls back by itself, because the boards may have left the
-  former subnet. The command then fails, and names each board that has rejected its files.
+- **Cost.** An update ends up to 2 s later. A change of addresses needed [a further fix](rollback-returns-to-former-subnet.md).
 - **Tests.** `test_update_without_the_store_is_rolled_back_when_the_store_returns` and `test_station_follows_its_boards_into_another_subnet` in
   `tests/boards/test_update.py`, `SpecRecordTest.CopyFromAnUpdateWithoutTheStoreStartsItsRolloutOnce` and `RolloutPlannerTest.RolloutEndsOnlyAfterTheTrialsOfTheCoordinators`.

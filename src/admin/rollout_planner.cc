@@ -36,6 +36,11 @@ class RolloutPlanner {
  public:
   RolloutPlanner(const station::SpecRecord& record, const RolloutView& view)
       : view_(view), status_(view.status), record_(record), rollout_(record_.rollout) {
+    // The rejection of such a board says as little about the spec as a write error.
+    for (RolloutBoard& board : view_.boards) {
+      board.has_write_error |=
+          !board.rejection_reason.empty() && rollout_.failing_boards.contains(board.GetName());
+    }
     // Once no rollback is possible, a stalled board gets further turns.
     if (!rollout_.previous_toml.empty()) MarkStalledBoards(record, view_.boards);
   }
@@ -225,6 +230,9 @@ class RolloutPlanner {
   void ReleaseBoard(const RolloutBoard& board) {
     if (!rollout_.released_boards.insert(board.GetName()).second) return;
     rollout_.settled_coordinator_ids.clear();
+    if (board.has_error && board.nodes[0].is_coordinator &&
+        !HasStoreAccess(status_, board.nodes[0]))
+      rollout_.failing_boards.insert(board.GetName());
     for (const StatusNode node : board.nodes) {
       // A device that is loading its shards may never finish.
       if (IsServing(node) && node.GetState(status_) != "rebuilding")

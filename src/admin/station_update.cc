@@ -52,8 +52,13 @@ class StationUpdate {
     CODEDLM_RETURN_IF_ERROR(directory_.ValidateSpec(spec_));
     if (options_.replaces_api_key) CODEDLM_RETURN_IF_ERROR(PrepareKeyFile());
     CODEDLM_ASSIGN_OR_RETURN(reply_, FetchSpec(directory_));
+    Result<SpecRecord> record = reply_ && reply_->has_store ? reply_->record : DiscoverRecord();
+    // An election can end during the discovery, and only the store checks the file and drains.
+    if (reply_ && !reply_->has_store) {
+      CODEDLM_ASSIGN_OR_RETURN(reply_, FetchSpec(directory_));
+    }
     if (reply_ && !reply_->has_store) reply_.reset();
-    CODEDLM_ASSIGN_OR_RETURN(record_, reply_ ? reply_->record : DiscoverRecord());
+    CODEDLM_ASSIGN_OR_RETURN(record_, reply_ ? reply_->record : std::move(record));
     CODEDLM_ASSIGN_OR_RETURN(previous_spec_, station::ParseSpecText(record_.content.station_toml));
     CODEDLM_ASSIGN_OR_RETURN(content_, directory_.ReadEditedContent());
     CODEDLM_RETURN_IF_ERROR(CheckBaseRevision());
@@ -224,6 +229,8 @@ class StationUpdate {
       CODEDLM_ASSIGN_OR_RETURN(
           record_, station::MakeNextSpec(station::FastForwardSpec(record_, base), content_));
       record_.rollout.previous_toml = previous_toml == content_.station_toml ? "" : previous_toml;
+      if (ChangesAddresses(previous_spec_, spec_))
+        record_.rollout.previous_toml = MakeRollbackToml(previous_toml, content_.station_toml);
       record_.needs_rollout = true;
     } else if (content_ != record_.content) {
       return MakeError(StatusCode::kUnavailable,
@@ -284,7 +291,8 @@ class StationUpdate {
   }
 
   Result<std::string> PollWithoutStore() {
-    if (has_installer_ && !record_.rollout.previous_toml.empty()) {
+    std::string text = "waiting for a coordinator that has the store";
+    if (has_installer_) {
       std::vector<RolloutBoard> boards;
       for (const station::ReportingBoard& board : installer_.ListMemberBoards(spec_)) {
         if (board.rejected_revision != record_.revision) continue;
@@ -295,11 +303,12 @@ class StationUpdate {
                           .has_write_error = board.has_write_error});
       }
       if (const RolloutBoard* cause = FindRollbackCause(boards, previous_spec_.max_faulty_count)) {
+        if (record_.rollout.previous_toml.empty()) return text + "; " + cause->rejection_reason;
         CODEDLM_RETURN_IF_ERROR(
             FollowRecord(station::MakeRollbackSpec(record_, cause->rejection_reason)));
       }
     }
-    return std::string("waiting for a coordinator that has the store");
+    return text;
   }
 
   std::string DescribeLag(const SpecReply& reply) const {

@@ -103,6 +103,15 @@ bool ChangesAddresses(const station::StationSpec& previous, const station::Stati
   return previous_address != previous.coordinators.end() && address != spec.coordinators.end();
 }
 
+std::string MakeRollbackToml(const std::string& previous_toml, const std::string& next_toml) {
+  toml::table previous = *station::ParseToml(previous_toml, station::kSpecFileName);
+  const toml::table table = *station::ParseToml(next_toml, station::kSpecFileName);
+  for (size_t id = 0; previous["coordinators"][id] && table["coordinators"][id]; ++id) {
+    *previous["coordinators"][id].as_table() = *table["coordinators"][id].as_table();
+  }
+  return previous == table ? "" : station::FormatToml(previous);
+}
+
 Status CheckVoterCount(const station::StationSpec& previous, const station::StationSpec& spec) {
   const uint32_t previous_count = store::GetVoterCount(previous.coordinators.size());
   const uint32_t count = store::GetVoterCount(spec.coordinators.size());

@@ -22,6 +22,10 @@ bool ChangesCode(const station::StationSpec& previous, const station::StationSpe
 // Whether a remaining coordinator's host, or a port that this station uses, changes.
 bool ChangesAddresses(const station::StationSpec& previous, const station::StationSpec& spec);
 
+// Returns `previous_toml` with the addresses of `next_toml`, because the boards may have left the
+// former subnet. The result is empty if only the addresses differ. Both arguments are valid specs.
+std::string MakeRollbackToml(const std::string& previous_toml, const std::string& next_toml);
+
 // Fails if the two specs differ in the store's number of voters, which etcd's members keep.
 Status CheckVoterCount(const station::StationSpec& previous, const station::StationSpec& spec);
 

@@ -111,9 +111,11 @@ station::SpecRecord SpecReplica::MergeLocalRecord(const station::SpecRecord& sto
   if (!previous.IsOk() || !spec.IsOk()) return record;
   const bool changes_addresses = admin::ChangesAddresses(*previous, *spec);
   record.rollout.is_all_at_once |= changes_addresses || admin::ChangesCode(*previous, *spec);
-  // The boards may have left the former addresses' subnet, where a rollback would cut them off.
-  if (changes_addresses && stored.rollout.previous_toml.empty())
-    record.rollout.previous_toml.clear();
+  if (changes_addresses && stored.rollout.previous_toml.empty() &&
+      !record.rollout.previous_toml.empty()) {
+    record.rollout.previous_toml =
+        admin::MakeRollbackToml(stored.content.station_toml, record.content.station_toml);
+  }
   return record;
 }
 

@@ -131,6 +131,8 @@ Json FormatSpecRecord(const SpecRecord& record) {
   if (record.needs_rollout) json["needs_rollout"] = true;
   if (const auto& ids = record.rollout.settled_coordinator_ids; !ids.empty())
     json["rollout"]["settled_coordinator_ids"] = ids;
+  if (const auto& names = record.rollout.failing_boards; !names.empty())
+    json["rollout"]["failing_boards"] = names;
   return json;
 }
 
@@ -147,6 +149,8 @@ Result<SpecRecord> ParseSpecRecord(std::string_view text) {
     record.needs_rollout = json.value("needs_rollout", false);
     record.rollout.settled_coordinator_ids =
         json.at("rollout").value("settled_coordinator_ids", std::set<uint32_t>());
+    record.rollout.failing_boards =
+        json.at("rollout").value("failing_boards", std::set<std::string>());
     if (record.revision == ComputeRevision(record) &&
         !record.retired_key_digests.contains(record.content.api_key_digest)) {
       return record;

@@ -41,6 +41,7 @@ struct RolloutState {
   uint32_t draining_answer_count = 0;     // Those that still wait on it. A change is progress.
   std::set<std::string> released_boards;  // These may install their files and restart.
   std::set<std::string> serving_nodes;    // Of those boards, at their release.
+  std::set<std::string> failing_boards;   // Those that reported an error at their release.
   // The coordinators that hear no board for some node, and otherwise have nothing to wait for.
   std::set<uint32_t> settled_coordinator_ids;
 };

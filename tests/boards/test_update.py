@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -17,6 +18,7 @@ pytestmark = requires_root
 ALL_AT_ONCE = (*UPDATE, "--all-at-once")
 BROKEN_DEVICE_OPTION = "memory_bytes = 900000000000000"
 BROKEN_COORDINATOR_OPTION = "etcd_executable = 'absent'"
+ERROR_GRACE_S = 5  # ConfigTrial::kErrorGraceDuration.
 
 
 def read_board_configs(network):
@@ -130,11 +132,17 @@ def test_rollback_beside_a_broken_coordinator_resumes_the_station(network):
     data_directory = broken.directory / "data/coordinator"
     data_directory.rename(broken.directory / "lost-data")
     data_directory.touch()  # The coordinator then exits at each start.
-    broken.switch_on().wait_for_log("exited")
+    broken.switch_on()
+    wait_until(lambda: broken.read_log().count("coordinator exited") > 3, "it keeps exiting")
     network.wait_for_states({"coordinator-2": "unavailable"})
     network.add_option("coordinator", "notice = 'Frost'")
-    with pytest.raises(LoadToolError, match=r"was rolled back.*coordinator exited"):
+    with pytest.raises(LoadToolError, match="board of coordinator-2 keeps its previous files"):
         network.run_on_station(*ALL_AT_ONCE, "--timeout-seconds", 3600)
+    network.edit_spec("Frost", "Hail")
+    network.add_option("device", BROKEN_DEVICE_OPTION)
+    with pytest.raises(LoadToolError, match=r"was rolled back.*device exited"):
+        network.run_on_station(*ALL_AT_ONCE, "--timeout-seconds", 3600)
+    assert network.connect_client().fetch_json("/v1/status")["notice"] == "Frost"
     network.check_answer()
 
 
@@ -206,24 +214,77 @@ def test_addresses_change_despite_an_interruption_and_a_taken_one_is_rolled_back
         network.check_answer(client)
 
 
-def test_station_follows_its_boards_into_another_subnet(network):
-    coordinators = network.set_up_minimal_station(3)
-    request_id = network.check_answer()
+def move_to_another_subnet(network):
     script = "address flush dev switch\naddress add 10.9.0.2/24 dev switch\n"
     run_command("ip", "-batch", "-", input_text=script)
     for board in network.boards:
         board.change_address(board.address.replace("192.168.1.", "10.9.0."))
     network.edit_spec("192.168.1.", "10.9.0.")
+    network.coordinator_hosts = [
+        host.replace("192.168.1.", "10.9.0.") for host in COORDINATOR_HOSTS
+    ]
+
+
+def test_station_follows_its_boards_into_another_subnet(network):
+    coordinators = network.set_up_minimal_station(3)
+    request_id = network.check_answer()
+    move_to_another_subnet(network)
     with pytest.raises(LoadToolError, match=r"no coordinator has the store, so .* --all-at-once"):
         network.run_on_station(*UPDATE)
     network.run_on_station(*ALL_AT_ONCE)
     assert not any((board.directory / "trial").exists() for board in coordinators)
-    network.coordinator_hosts = [
-        host.replace("192.168.1.", "10.9.0.") for host in COORDINATOR_HOSTS
-    ]
     network.wait_for_states()
     assert network.connect_client(1).fetch_json(f"/v1/requests/{request_id}")["id"] == request_id
     network.check_answer()
+
+
+def test_rollback_of_a_move_without_the_store_keeps_the_new_addresses(network):
+    network.set_up_minimal_station(1)
+    move_to_another_subnet(network)
+    network.add_option("device", BROKEN_DEVICE_OPTION)
+    with pytest.raises(LoadToolError, match=r"was rolled back.*device exited"):
+        network.run_on_station(*ALL_AT_ONCE)
+    network.wait_for_states()
+    network.check_answer()
+
+
+def test_trial_survives_a_boot_with_a_late_dhcp_lease(network):
+    [board] = network.set_up_minimal_station(1)
+    network.add_option("coordinator", "notice = 'Frost'")
+    interrupt_update(network, ALL_AT_ONCE, lambda: "Frost" in board.read_config("coordinator"))
+    board.switch_off()
+    assert (board.directory / "trial").exists()
+    board.run_program("ip", "address", "flush", "dev", "eth0")
+    board.switch_on().wait_for_log("no interface is in its network")
+    time.sleep(ERROR_GRACE_S + 1)
+    board.run_program("ip", "address", "add", f"{board.address}/24", "dev", "eth0")
+    network.wait_for_states()
+    assert "reverting" not in board.read_log()
+    assert network.connect_client().fetch_json("/v1/status")["notice"] == "Frost"
+
+
+def test_update_uses_a_store_that_returns_during_its_discovery(network):
+    _, *others = network.set_up_minimal_station(3)
+    for board in others:
+        board.switch_off()
+    client = network.connect_client()
+    wait_until(lambda: not client.fetch_json("/spec-revision")["has_store"], "the store stops")
+    network.add_option("coordinator", "device_memory_bytes = 1000000")
+    arguments = [get_binary_path(), *ALL_AT_ONCE, "--directory", network.directory / STATION]
+    with subprocess.Popen(arguments, stderr=subprocess.PIPE, text=True) as process:
+        wait_until(
+            lambda: process.poll() is not None or run_command("ss", "-Hltn", "sport = 7400"),
+            "the discovery starts",
+        )
+        assert process.returncode is None, process.stderr.read()
+        process.send_signal(signal.SIGSTOP)
+        try:
+            for board in others:
+                board.switch_on()
+            network.wait_for_states()
+        finally:
+            process.send_signal(signal.SIGCONT)
+        assert "no board was changed" in process.stderr.read()
 
 
 def test_enrolled_edit_is_rolled_back_or_applied_without_the_store(network):

@@ -102,8 +102,19 @@ class BoardAgent {
       spdlog::warn("{}", exit.description);
       if (++exit_count_ > 1) exit_error_ = exit.description + " repeatedly; see the board's log";
     }
+    // Before the first DHCP lease of a boot, no error is caused by the files on trial.
+    if (!address_error_.empty() && ListBroadcastAddresses("").empty()) {
+      trial_.RestartTimeout(now);
+      address_check_time_ = {};
+      exit_error_.clear();
+      exit_count_ = 0;
+    }
     report_.set_is_coordinator_replaced(now < suspension_end_time_);
-    report_.set_error(address_error_.empty() ? exit_error_ : address_error_);
+    const std::string& error = address_error_.empty() ? exit_error_ : address_error_;
+    if (error != report_.error()) {
+      report_.set_error(error);
+      for (auto& [host, server] : servers_) server.report_time = {};
+    }
     const std::string failure = trial_.FindFailure(report_.error(), now);
     if (!failure.empty()) return RevertFiles(failure);
     if (trial_.IsReverting() && now >= write_retry_time_) {

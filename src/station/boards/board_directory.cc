@@ -204,7 +204,8 @@ Status BoardDirectory::CheckNodeFiles(const proto::NodeFiles& files) const {
 Result<std::string> BoardDirectory::RelocateConfig(const proto::NodeFiles::File& file) const {
   CODEDLM_ASSIGN_OR_RETURN(toml::table table, ParseToml(file.content(), file.name()));
   for (const char* key : {"data_directory", "model_directory"}) {
-    const fs::path directory = table[key].value_or("");
+    const fs::path directory =
+        (fs::path(table[key].value_or("")) / "").lexically_normal().parent_path();
     if (directory.parent_path() == kPackagedStateDirectory) {
       table.insert_or_assign(key, (path_ / "data" / directory.filename()).string());
     }

@@ -1,9 +1,13 @@
 #include <gmock/gmock.h>
+#include <sched.h>
+
+#include <thread>
 
 #include "base/file.h"
 #include "base/temporary_directory.h"
 #include "station/boards/board_directory.h"
 #include "station/boards/config_trial.h"
+#include "station/boards/host_addresses.h"
 #include "station/boards/join_file.h"
 #include "station/boards/setup_plan.h"
 #include "station/cooperative_directory.h"
@@ -37,6 +41,27 @@ std::string DescribePlan(const std::vector<std::string>& serials, const BoardSel
   for (const PlannedBoard& board : *plan) text += board.serial;
   return text;
 }
+
+// NOLINTBEGIN(cert-env33-c, concurrency-mt-unsafe)
+TEST(HostAddressesTest, RestoredStaticAddressHasItsRoutes) {
+  // Only this thread and its child processes enter the new network namespace.
+  std::thread([] {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "network namespaces need root";
+    ASSERT_EQ(
+        std::system("ip link add eth0 up type veth peer name eth1 && ip link set eth1 up && "
+                    "ip address add 10.0.0.5/24 dev eth0 && ip route add 10.1.0.1 dev eth0 && "
+                    "ip route add default via 10.0.0.1 && ip route add 10.2.0.0/16 via 10.1.0.1"),
+        0);
+    const std::optional<StaticAddress> address = FindStaticAddress("10.0.0.5");
+    ASSERT_TRUE(address && RemoveStaticAddress(*address).IsOk());
+    EXPECT_EQ(std::system("test -z \"$(ip -4 route)\""), 0);
+    EXPECT_EQ(RestoreStaticAddress(*address).GetMessage(), "");
+    EXPECT_EQ(std::system("ip route | grep -q 'default via 10.0.0.1' && "
+                          "ip route | grep -q '10.2.0.0/16 via 10.1.0.1'"),
+              0);
+  }).join();
+}
+// NOLINTEND(cert-env33-c, concurrency-mt-unsafe)
 
 TEST(BoardRosterTest, NewVoterNeedsTheEtcdOfAtLeastOneOther) {
   std::vector<ReportingBoard> boards = MakeBoards({"a", "b", "c", "d"});
@@ -318,6 +343,14 @@ TEST_F(BoardDirectoryTest, NewDataDirectoryMustBeWritable) {
   };
   EXPECT_EQ(check_access(path_ / "disk"), "");
   EXPECT_THAT(check_access(path_ / "board/key.pem/data"), HasSubstr("ReadWritePaths"));
+}
+
+TEST_F(BoardDirectoryTest, PackagedDirectoryWithAFinalSlashIsRelocated) {
+  const BoardDirectory board = OpenBoard("a");
+  SetDataDirectory("/var/lib/codedlm/coordinator/");
+  ASSERT_TRUE(board.InstallNode(MakeFiles(kCoordinator, "a")).IsOk());
+  EXPECT_THAT(std::string(ViewText(*ReadFile(board.GetConfigFile(kCoordinator.role)))),
+              HasSubstr((path_ / "board/data/coordinator").string()));
 }
 
 class ConfigTrialTest : public BoardDirectoryTest {

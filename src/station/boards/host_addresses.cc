@@ -21,6 +21,7 @@ namespace {
 // An added address has the prefix length 32. So it never becomes the source of other traffic, and
 // it survives the renewal of the address that DHCP gave.
 constexpr in_addr_t kHostMask = 0xFFFFFFFF;
+constexpr size_t kMaxNetlinkReplyBytes = 32 << 10;
 
 // Addresses are in network byte order.
 struct InterfaceAddress {
@@ -53,7 +54,57 @@ std::vector<InterfaceAddress> ListInterfaceAddresses() {
   return addresses;
 }
 
-// `type` is RTM_NEWADDR or RTM_DELADDR; see rtnetlink(7).
+// Returns the messages of a dump, or nullopt with errno set; see rtnetlink(7).
+std::optional<std::vector<std::string>> SendNetlinkRequest(const nlmsghdr& request) {
+  const int descriptor = socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE);
+  std::vector<std::string> messages;
+  std::optional<int> error;
+  if (descriptor < 0 || send(descriptor, &request, request.nlmsg_len, 0) < 0) error = errno;
+  std::vector<char> buffer(kMaxNetlinkReplyBytes);
+  while (!error) {
+    ssize_t size = recv(descriptor, buffer.data(), buffer.size(), 0);
+    if (size < 0) error = errno;
+    for (auto* header = reinterpret_cast<nlmsghdr*>(buffer.data());
+         !error && NLMSG_OK(header, size); header = NLMSG_NEXT(header, size)) {
+      if (header->nlmsg_type == NLMSG_ERROR || header->nlmsg_type == NLMSG_DONE) {
+        error = -*static_cast<const int*>(NLMSG_DATA(header));
+      } else {
+        messages.emplace_back(reinterpret_cast<const char*>(header), header->nlmsg_len);
+      }
+    }
+  }
+  close(descriptor);
+  errno = *error;
+  return *error == 0 ? std::optional(messages) : std::nullopt;
+}
+
+// Omits the routes that the kernel adds with an address. Those with a gateway are last, because
+// they can depend on the others.
+std::vector<std::string> ListInterfaceRoutes(uint32_t interface_index) {
+  const struct Request {
+    nlmsghdr header;
+    rtmsg message;
+  } request{{sizeof(Request), RTM_GETROUTE, NLM_F_REQUEST | NLM_F_DUMP}, {.rtm_family = AF_INET}};
+  std::vector<std::string> routes;
+  for (std::string& message :
+       SendNetlinkRequest(request.header).value_or(std::vector<std::string>())) {
+    auto* header = reinterpret_cast<nlmsghdr*>(message.data());
+    auto* route = static_cast<rtmsg*>(NLMSG_DATA(header));
+    header->nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK | NLM_F_CREATE;
+    route->rtm_flags &= RTNH_F_ONLINK;  // The other flags are states, which a request must omit.
+    auto size = static_cast<int>(RTM_PAYLOAD(header));
+    for (const rtattr* attribute = RTM_RTA(route); RTA_OK(attribute, size);
+         attribute = RTA_NEXT(attribute, size)) {
+      if (attribute->rta_type == RTA_OIF && route->rtm_protocol != RTPROT_KERNEL &&
+          *static_cast<const uint32_t*>(RTA_DATA(attribute)) == interface_index) {
+        routes.insert(route->rtm_scope == RT_SCOPE_LINK ? routes.begin() : routes.end(), message);
+      }
+    }
+  }
+  return routes;
+}
+
+// `type` is RTM_NEWADDR or RTM_DELADDR.
 Status ChangeAddress(uint16_t type, uint32_t interface_index, const std::string& host,
                      uint8_t prefix_length = 32) {
   const struct Request {
@@ -65,17 +116,7 @@ Status ChangeAddress(uint16_t type, uint32_t interface_index, const std::string&
             {.ifa_family = AF_INET, .ifa_prefixlen = prefix_length, .ifa_index = interface_index},
             {RTA_LENGTH(sizeof(in_addr_t)), IFA_LOCAL},
             *ParseIpv4Address(host)};
-  struct {
-    nlmsghdr header;
-    nlmsgerr result;
-  } reply{};
-  const int descriptor = socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE);
-  const bool has_reply = descriptor >= 0 && send(descriptor, &request, sizeof(request), 0) > 0 &&
-                         recv(descriptor, &reply, sizeof(reply), 0) > 0;
-  const int error = has_reply ? -reply.result.error : errno;
-  close(descriptor);
-  if (error == 0) return {};
-  errno = error;
+  if (SendNetlinkRequest(request.header)) return {};
   return MakeFileError(type == RTM_NEWADDR ? "add the address" : "remove the address", host);
 }
 
@@ -130,7 +171,8 @@ std::optional<StaticAddress> FindStaticAddress(const std::string& host) {
   for (const InterfaceAddress& entry : ListInterfaceAddresses()) {
     if (entry.address == ParseIpv4Address(host) && entry.mask != kHostMask)
       return StaticAddress{host, entry.interface_index,
-                           static_cast<uint8_t>(std::popcount(entry.mask))};
+                           static_cast<uint8_t>(std::popcount(entry.mask)),
+                           ListInterfaceRoutes(entry.interface_index)};
   }
   return std::nullopt;
 }
@@ -143,7 +185,14 @@ Status RestoreStaticAddress(const StaticAddress& address) {
   if (FindStaticAddress(address.host)) return {};
   CODEDLM_RETURN_IF_ERROR(ProbeAddress(address.interface_index, *ParseIpv4Address(address.host))
                               .AddContext("cannot add the address " + address.host));
-  return ChangeAddress(RTM_NEWADDR, address.interface_index, address.host, address.prefix_length);
+  CODEDLM_RETURN_IF_ERROR(
+      ChangeAddress(RTM_NEWADDR, address.interface_index, address.host, address.prefix_length));
+  for (const std::string& route : address.routes) {
+    // A route remains if the interface has another address.
+    if (!SendNetlinkRequest(*reinterpret_cast<const nlmsghdr*>(route.data())) && errno != EEXIST)
+      return MakeFileError("restore a route of", address.host);
+  }
+  return {};
 }
 
 }  // namespace codedlm::station

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 
@@ -25,11 +26,12 @@ struct StaticAddress {
   std::string host;
   uint32_t interface_index = 0;
   uint8_t prefix_length = 0;
+  std::vector<std::string> routes;  // The interface's RTM_NEWROUTE messages.
 };
 
 std::optional<StaticAddress> FindStaticAddress(const std::string& host);
 Status RemoveStaticAddress(const StaticAddress& address);
-// Undoes that, except for routes. Fails with kConflict if another machine answers for `address`.
+// Undoes that, with the routes. Fails with kConflict if another machine answers for `address`.
 Status RestoreStaticAddress(const StaticAddress& address);
 
 }  // namespace codedlm::station
