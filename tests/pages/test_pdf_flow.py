@@ -100,3 +100,11 @@ def test_rows_in_lower_case_are_never_joined(read_pdf):
     assert "lime | berry borer" in pages[1]
     pages = read_pdf(first_page + format_table("|berry borer", "soap|aphids"))
     assert pages[0][-1] == "neem oil | leaf rust [rows unclear]"
+
+
+def test_narrow_justified_prose_has_no_cells(read_pdf):
+    prose = (
+        "Use 2 L of water with chlorantraniliprole per hectare in intercropping recommendations. "
+    )
+    [lines] = read_pdf(f"<p style='width:190px;text-align:justify'>{prose * 5}")
+    assert " ".join(lines) == (prose * 5).strip()

@@ -13,6 +13,8 @@ const MAX_NUMBER_SPACE_WIDTH = 0.7;
 const MAX_ALIGNMENT_ERROR = 0.1;
 const MAX_NEIGHBOR_DISTANCE = 4;
 const MAX_TABLE_HEIGHT = 25;
+const MAX_PROSE_LINE_DISTANCE = 1.7;
+const MAX_INDENTATION = 3;
 const MAX_HEADING_OFFSET = 1.2;
 const MIN_WRAPPED_LINE_WIDTH = 5;
 // Of a wide gap between words to the usual one beside it.
@@ -207,6 +209,25 @@ function resolveNarrowGaps({chunks, baseline, size}, gaps, neighbors, {hasSpaceG
   }
 }
 
+// Whether the line at `index` has single words at equal distances, in a sentence of a justified paragraph. A line of
+// ordinary text near it gives the paragraph's margins.
+function isStretchedProse(lines, index, neighbors, {ruleIndex, hasSpaceGlyphs}) {
+  const {chunks, baseline, size} = lines[index];
+  const tolerance = MAX_ALIGNMENT_ERROR * size;
+  const pairs = chunks.slice(1).map((right, position) => [chunks[position], right]);
+  const isWordGap = ([left, right]) => {
+    const [last, first] = [left.glyphs.at(-1), right.glyphs[0]];
+    return right.spaceCount === Number(hasSpaceGlyphs) && last.objectIndex === first.objectIndex && !separatesDigits(last, first) && !hasRuleBetween(last, first, ruleIndex);
+  };
+  if (pairs.length === 0 || !pairs.every(isWordGap) || chunks.some(({glyphs}) => glyphs.some(({isSeparator}) => isSeparator))) return false;
+  // TeX stretches the space after a punctuation mark more.
+  const widths = pairs.filter(([left]) => hasSpaceGlyphs || !/[.,;:?!]$/.test(joinGlyphs(left))).map(([left, right]) => right.left - left.right);
+  const hasLeftMargin = ({chunks: [{left}]}) => left < chunks[0].left + tolerance && left > chunks[0].left - MAX_INDENTATION * size;
+  const givesMargins = (line) => line.chunks.length === 1 && joinGlyphs(line.chunks[0]).split(" ").length > 2 && hasLeftMargin(line) && Math.abs(line.chunks[0].right - chunks.at(-1).right) < tolerance;
+  const continuesSentence = (line) => line && Math.abs(line.baseline - baseline) < MAX_PROSE_LINE_DISTANCE * size && hasLeftMargin(line) && /^\p{Ll}/u.test(joinGlyphs(line.chunks[0]));
+  return Math.max(...widths) - Math.min(...widths) < tolerance && neighbors.some(givesMargins) && [lines[index], lines[index + 1]].some(continuesSentence);
+}
+
 // A dash before a number would be its sign, so it stays a cell.
 function joinListMarker(fragments) {
   const [marker, item] = fragments;
@@ -246,8 +267,10 @@ function detectWrappedLines(chunks) {
 export function listLines(chunks, page) {
   const lines = groupByBaseline(detectWrappedLines(splitTouchingCells(groupByBaseline(chunks))));
   return lines.map((line, index) => {
-    const gaps = line.chunks.slice(1).map((chunk, position) => classifyGap(line.chunks[position], chunk, page));
-    resolveNarrowGaps(line, gaps, lines.slice(Math.max(index - MAX_NEIGHBOR_COUNT, 0), index + MAX_NEIGHBOR_COUNT + 1).filter((other) => other !== line), page);
+    const neighbors = lines.slice(Math.max(index - MAX_NEIGHBOR_COUNT, 0), index + MAX_NEIGHBOR_COUNT + 1).filter((other) => other !== line);
+    const isProseLine = isStretchedProse(lines, index, neighbors, page);
+    const gaps = line.chunks.slice(1).map((chunk, position) => (isProseLine ? "space" : classifyGap(line.chunks[position], chunk, page)));
+    resolveNarrowGaps(line, gaps, neighbors, page);
     return {baseline: line.baseline, size: line.size, fragments: buildFragments(line, gaps)};
   });
 }
