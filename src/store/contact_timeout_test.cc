@@ -128,6 +128,28 @@ TEST_F(ContactTimeoutTest, AdmitterAddsALearner) {
   }
 }
 
+TEST_F(ContactTimeoutTest, VoterThatKeepsAskingToJoinDoesNotBlockTheOther) {
+  constexpr uint64_t kHealthyToken = 1;
+  options_.coordinators[1].peer_port = network_.ReserveEndpoint().port;
+  MemberAdmitter admitter({options_, clock_, clients_, exchange_}, [] {});
+  const proto::MemberState& own_state = exchange_.GetOwnState();
+  proto::MemberState failing_state;
+  failing_state.set_join_token(kHealthyToken + 1);
+  proto::MemberState healthy_state;
+  healthy_state.set_join_token(kHealthyToken);
+  ASSERT_TRUE(RetryUntilSuccess([&] {
+    // Voter 1 cannot write its copy, and asks again after each admission.
+    if (own_state.admission().join_token() == failing_state.join_token())
+      failing_state.set_join_token(failing_state.join_token() + 1);
+    transport_.DeliverState(1, failing_state);
+    transport_.DeliverState(2, healthy_state);
+    admitter.AdmitMembers();
+    return own_state.admission().join_token() == kHealthyToken ||
+           failing_state.join_token() > kHealthyToken + 2;
+  }));
+  EXPECT_EQ(own_state.admission().join_token(), kHealthyToken);
+}
+
 TEST_F(ContactTimeoutTest, AdmitterKeepsAVoterWhileTheThirdMemberIsUnreachable) {
   std::swap(options_.coordinators[0], options_.coordinators[1]);  // The member is now voter 1's.
   clients_[2] = *EtcdClient::Create(loop_, options_.credentials, {network_.ReserveEndpoint()});

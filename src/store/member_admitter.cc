@@ -21,7 +21,8 @@ bool MemberAdmitter::IsJoining(const proto::MemberState& state) const {
 }
 
 std::optional<uint32_t> MemberAdmitter::FindJoiningVoter(const VoterStates& voters) const {
-  for (uint32_t id = 0; id < voters.size(); ++id) {
+  for (uint32_t step = 1; step <= voters.size(); ++step) {
+    const uint32_t id = (admitted_id_.value_or(own_id_) + step) % voters.size();
     if (id != own_id_ && voters[id] != nullptr && IsJoining(*voters[id])) return id;
   }
   return std::nullopt;

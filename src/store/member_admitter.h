@@ -25,6 +25,7 @@ class MemberAdmitter : private MemberContext {
  private:
   // Whether a voter asks to join and has no admission yet.
   bool IsJoining(const proto::MemberState& state) const;
+  // Returns the voter that was admitted last only if no other asks, since its copy may always fail.
   std::optional<uint32_t> FindJoiningVoter(const VoterStates& voters) const;
   void ChangeMembers(const std::vector<EtcdMember>& members);
   void RemoveVoter(const VoterStates& voters, uint32_t coordinator_id, uint64_t member_id);
