@@ -35,11 +35,12 @@ void ShareWriter::SendBytes(size_t byte_count) {
 }
 
 void ShareWriter::SendAllShares() {
-  while (!shares_.empty()) SendNextPart(SIZE_MAX);
+  while (!shares_.empty()) devices_.RecordBurst(SendNextPart(SIZE_MAX));
 }
 
 void ShareWriter::SendOverdueShares() {
-  while (!shares_.empty() && shares_.front().due_tick <= devices_.GetTick()) SendNextPart(SIZE_MAX);
+  while (!shares_.empty() && shares_.front().due_tick <= devices_.GetTick())
+    devices_.RecordBurst(SendNextPart(SIZE_MAX));
 }
 
 size_t ShareWriter::SendNextPart(size_t max_byte_count) {

@@ -27,5 +27,53 @@ TEST_F(EngineCongestionTest, DevicesWithFullSendQueuesKeepTheirShares) {
   EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
 }
 
+// The configured link rate is 1 Mbit/s.
+class EngineShareBurstTest : public EngineFixture {
+ protected:
+  // Shares occupy the owner's link at `mbit_per_s`, and every other frame waits behind them.
+  void RunPrompt(double mbit_per_s) {
+    tuning_.rounds.link_mbit_per_s = 1;
+    tuning_.spreads_prompts = false;
+    StartStation();
+    EngineNode& owner = *engines_[0];
+    owner.filter.should_drop = [this, &owner, mbit_per_s](uint32_t slot, const Frame& frame) {
+      proto::CoordinatorMessage message;
+      const bool is_share = message.ParseFromString(frame.header) && message.has_store_block();
+      const Duration duration(is_share ? std::lround(frame.payload->size() * 8000 / mbit_per_s)
+                                       : 1);
+      const TimePoint now = owner.loop.GetTime();
+      share_time_ += duration;
+      link_idle_time_ = std::max(link_idle_time_, now) + duration;
+      owner.loop.ScheduleTask(link_idle_time_ - now,
+                              [&owner, slot, frame] { owner.devices->SendFrame(slot, frame); });
+      return true;
+    };
+    const TimePoint start_time = owner.loop.GetTime();
+    StartJob(0, "job", MakePrompt(1, 4 * model::kBlockPositions), 3);
+    WaitUntil([&] {
+      max_ping_delay_ = std::max<Duration>(max_ping_delay_, owner.status.ping_delay);
+      return answers_["job"].size() == 3;
+    });
+    elapsed_time_ = owner.loop.GetTime() - start_time;
+    ExpectReferenceAnswers();
+  }
+
+  TimePoint link_idle_time_;
+  Duration share_time_{};
+  Duration elapsed_time_{};
+  Duration max_ping_delay_{};
+};
+
+TEST_F(EngineShareBurstTest, OwnSharesOnAHealthyLinkAreNoLag) {
+  RunPrompt(1);
+  EXPECT_LE(max_ping_delay_, kTickPeriod);
+  EXPECT_LE(engines_[0]->status.round_totals.busy_time, elapsed_time_ - share_time_);
+}
+
+TEST_F(EngineShareBurstTest, SharesOnALinkBelowItsConfiguredRateAreLag) {
+  RunPrompt(0.3);
+  EXPECT_GT(max_ping_delay_, 2 * kTickPeriod);
+}
+
 }  // namespace
 }  // namespace codedlm::coordinator

@@ -158,13 +158,24 @@ coding::SlotMask DevicePool::GetSynchronizedSlots(uint64_t tick) const {
   return slots;
 }
 
+void DevicePool::RecordBurst(size_t byte_count) {
+  // Packet headers add 6%, and blocks also go to the other coordinators.
+  constexpr uint64_t kNanosecondsPerByteAtOneMbit = 9000;
+  if (link_mbit_per_s_ == 0) return;
+  burst_end_time_ = std::max(burst_end_time_, loop_.GetTime()) +
+                    Duration(byte_count * kNanosecondsPerByteAtOneMbit / link_mbit_per_s_);
+}
+
 std::chrono::milliseconds DevicePool::GetPingDelay() const {
   std::vector<uint64_t> delays;
   coding::ForEachSlot(ready_slots_, [&](uint32_t slot) {
     delays.push_back(tick_ - std::min(tick_, devices_[slot].answered_tick + 1));
   });
   std::ranges::sort(delays);
-  return kTickPeriod * (delays.empty() ? 0 : static_cast<int64_t>(delays[delays.size() / 2]));
+  const TimePoint now = loop_.GetTime();
+  const TimePoint ping_time =
+      now - kTickPeriod * (delays.empty() ? 0 : static_cast<int64_t>(delays[delays.size() / 2]));
+  return kTickPeriod * ((now - std::clamp(burst_end_time_, ping_time, now)) / kTickPeriod);
 }
 
 DeviceReport DevicePool::MakeReport(uint32_t slot) const {

@@ -102,7 +102,14 @@ class DevicePool final : private TransportHandler {
   Duration GetRoundTrip() const { return round_trip_; }
   // Returns by how much that exceeds the round trip through one switch, or zero.
   Duration GetExcessRoundTrip() const;
-  // Returns for how long the median ready device has left a ping unanswered, in whole ticks.
+  // Sets the nominal rate of the outgoing link, or 0 if it is unknown.
+  void SetLinkRate(uint32_t mbit_per_s) { link_mbit_per_s_ = mbit_per_s; }
+  // Records unpaced bytes that were just sent. Rounds and pings wait behind them on any link, so
+  // the time that they need at the nominal rate is no lag.
+  void RecordBurst(size_t byte_count);
+  TimePoint GetBurstEndTime() const { return burst_end_time_; }
+  // Returns for how long the median ready device has left a ping unanswered since the end of the
+  // last burst, in whole ticks.
   std::chrono::milliseconds GetPingDelay() const;
   // Ticks since construction. Each ping's sequence number is the tick on which it is sent.
   uint64_t GetTick() const { return tick_; }
@@ -163,6 +170,8 @@ class DevicePool final : private TransportHandler {
   std::vector<Slot> slots_;
   RoundTripTracker round_trips_;
   Duration round_trip_{};
+  uint32_t link_mbit_per_s_ = 0;
+  TimePoint burst_end_time_ = TimePoint::min();
   bool has_records_ = false;
   bool is_hello_enabled_ = true;
   coding::SlotMask connected_slots_ = 0;

@@ -43,8 +43,9 @@ TailCause FindTailCause(const Round& round, const BySlot<double>& planned_work) 
 }  // namespace
 
 void RoundMeter::UpdateTotals() {
-  const Duration elapsed = loop_.GetTime() - update_time_;
-  update_time_ += elapsed;
+  const TimePoint now = loop_.GetTime();
+  const Duration elapsed = now - std::clamp(devices_.GetBurstEndTime(), update_time_, now);
+  update_time_ = now;
   bool is_busy = false;
   totals_.max_open_bytes = 0;
   for (const auto& [id, round] : active_rounds_) {

@@ -2,6 +2,7 @@
 
 #include "base/event_loop.h"
 #include "coordinator/generator/round_totals.h"
+#include "coordinator/rounds/device_pool.h"
 #include "coordinator/rounds/round.h"
 
 namespace codedlm::coordinator {
@@ -9,10 +10,11 @@ namespace codedlm::coordinator {
 // Keeps the RoundTotals of `active_rounds`.
 class RoundMeter {
  public:
-  RoundMeter(const EventLoop& loop, const RoundsById& active_rounds)
-      : loop_(loop), active_rounds_(active_rounds) {}
+  RoundMeter(const EventLoop& loop, const DevicePool& devices, const RoundsById& active_rounds)
+      : loop_(loop), devices_(devices), active_rounds_(active_rounds) {}
 
-  // Accounts for the time since the last call. Call it before a round opens or is removed.
+  // Accounts for the time since the last call, without that of DevicePool's bursts. Call it before
+  // a round opens or is removed.
   void UpdateTotals();
   // Call before `round` is removed.
   void RecordAcceptance(const Round& round);
@@ -22,6 +24,7 @@ class RoundMeter {
 
  private:
   const EventLoop& loop_;
+  const DevicePool& devices_;
   const RoundsById& active_rounds_;
   RoundTotals totals_;
   TimePoint update_time_;

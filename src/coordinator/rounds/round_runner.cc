@@ -59,6 +59,7 @@ RoundRunner::RoundRunner(EventLoop& loop, TaskRunner& tasks, DevicePool& devices
                 std::bind_front(&RoundRunner::HandleVerdict, this)),
       hold_budgets_(protocol::kMergedLaneCount, HoldBudget(kHoldFraction)) {
   devices_.AddObserver(*this);
+  devices_.SetLinkRate(tuning.link_mbit_per_s);
 }
 
 void RoundRunner::CancelAllTasks() {

@@ -112,7 +112,7 @@ class RoundRunner final : private DeviceObserver {
   DeviceTimings timings_;
   RoundsById active_rounds_;
   CacheRoundQueue queued_rounds_{active_rounds_, devices_.GetCode().GetDataShardCount()};
-  RoundMeter meter_{loop_, active_rounds_};
+  RoundMeter meter_{loop_, devices_, active_rounds_};
   RoundDispatcher dispatcher_;
   RoundVerifier verifier_;
   std::vector<HoldBudget> hold_budgets_;  // By merged lane.
