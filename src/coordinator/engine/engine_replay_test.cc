@@ -84,6 +84,14 @@ TEST_F(EngineReplayTest, StartsNoRoundWhileTheStationIsBusyAndKeepsItsProgress) 
   EXPECT_LT(engines_[1]->status.counters.weight_rounds - round_count, round_count / 2);
 }
 
+TEST_F(EngineReplayTest, OverdueReplayHasSmallPassesBesideAnswers) {
+  ComputeAnswer();
+  StartReplay(kAnswerLength - 1);
+  GetAuditor().UpdateReplays({.is_station_idle = true, .is_beside_answers = true});
+  ExpectAllSamples();
+  EXPECT_EQ(max_pass_sample_count_, 8);
+}
+
 TEST_F(EngineReplayTest, RequiredReplayFollowsAnAnswerBesideOtherSessions) {
   ComputeAnswer();
   StartJob(1, "other", MakePrompt(2, 100), 200);

@@ -7,6 +7,8 @@ namespace {
 
 // Every row of an answer has logits, and a new request waits for the replies that are under way.
 constexpr uint32_t kMaxReplayRowCount = 64;
+// A link has no priorities, so the round of an answer waits for the replies to this many rows.
+constexpr uint32_t kMaxRowCountBesideAnswers = 8;
 // A paused replay gives up its blocks when the sessions have room for fewer resident ones.
 constexpr size_t kMinFreeBlockCount = 8;
 
@@ -49,7 +51,9 @@ void ReplayRunner::ApplyUpdate(ReplayUpdate update) {
         replays_, [&](const Replay& replay) { return replay.job.user == entry.first; });
   });
   is_station_idle_ = update.is_station_idle;
-  if (!is_station_idle_ && !is_pass_required_) pipeline_.AbandonPass();
+  const bool has_new_answers = update.is_beside_answers && !is_beside_answers_;
+  is_beside_answers_ = update.is_beside_answers;
+  if ((!is_station_idle_ || has_new_answers) && !is_pass_required_) pipeline_.AbandonPass();
   pipeline_.DropUnusedPass();
   StartPass();
 }
@@ -216,7 +220,10 @@ void ReplayRunner::StartPass() {
   std::vector<std::shared_ptr<Session>> sessions = PrepareSessions(/*is_required=*/true);
   is_pass_required_ = !sessions.empty();
   if (!is_pass_required_ && is_station_idle_) sessions = PrepareSessions(/*is_required=*/false);
-  std::vector<SessionChunk> chunks = FillPass(sessions, GetPassRowCount(), /*can_seal=*/true);
+  uint32_t row_count = GetPassRowCount();
+  if (!is_pass_required_ && is_beside_answers_)
+    row_count = std::min(row_count, kMaxRowCountBesideAnswers);
+  std::vector<SessionChunk> chunks = FillPass(sessions, row_count, /*can_seal=*/true);
   if (chunks.empty()) return;
   for (const SessionChunk& chunk : chunks)
     last_chunk_numbers_[std::ranges::find(replays_, chunk.session, &Replay::session)->job.user] =

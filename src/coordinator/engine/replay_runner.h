@@ -71,6 +71,7 @@ class ReplayRunner {
   uint64_t chunk_count_ = 0;
   PassPipeline pipeline_;
   bool is_station_idle_ = false;
+  bool is_beside_answers_ = false;
   bool is_pass_required_ = false;  // Of the running pass.
 };
 

@@ -61,6 +61,8 @@ struct ReplayUpdate {
   std::map<std::string, std::vector<TokenId>> appended_tokens;
   // Also set while an audit has waited too long for idle time. Otherwise only required replays run.
   bool is_station_idle = false;
+  // With `is_station_idle`: an overdue replay runs although the station has answers.
+  bool is_beside_answers = false;
 };
 
 }  // namespace codedlm::coordinator

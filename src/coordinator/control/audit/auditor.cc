@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxIdleReplayCount = 4;
 // Each pass reads all shards, so a replay follows a running answer in steps of this length.
 constexpr Duration kAppendInterval = std::chrono::seconds(1);
+// A replay slows the answers beside it, so a pause of this many times its duration follows it.
+constexpr int kDeferredAuditPauseFactor = 4;
 
 size_t CountTokens(const RequestRecord& request) {
   return request.spec.prompt.size() + request.answer.size();
@@ -165,6 +167,22 @@ const RequestEntry* Auditor::FindDeferredAudit() const {
   return nullptr;
 }
 
+const RequestEntry* Auditor::SelectDeferredAudit(bool is_idle) {
+  const TimePoint time = loop_.GetTime();
+  if (time < deferred_start_time_) return nullptr;
+  const RequestEntry* entry = is_idle ? nullptr : FindDeferredAudit();
+  const std::string previous_id = std::exchange(deferred_id_, entry ? entry->record->id : "");
+  if (previous_id == deferred_id_) return entry;
+  if (previous_id.empty()) {
+    deferred_start_time_ = time;
+    return entry;
+  }
+  deferred_id_.clear();
+  deferred_start_time_ = time + std::min(kDeferredAuditPauseFactor * (time - deferred_start_time_),
+                                         options_.audit.max_deferral_time);
+  return nullptr;
+}
+
 std::vector<const RequestEntry*> Auditor::SelectRequests(bool is_idle,
                                                          const RequestEntry* deferred) const {
   std::vector<const RequestEntry*> entries;
@@ -205,8 +223,10 @@ void Auditor::UpdateReplays() {
   const TimePoint time = loop_.GetTime();
   if (IsStationBusy()) busy_time_ = time;
   const bool is_idle = time - busy_time_ >= options_.audit.idle_delay;
-  const RequestEntry* deferred = is_idle ? nullptr : FindDeferredAudit();
-  ReplayUpdate update{.is_station_idle = is_idle || deferred != nullptr};
+  const bool was_beside_answers = !deferred_id_.empty();
+  const RequestEntry* deferred = SelectDeferredAudit(is_idle);
+  ReplayUpdate update{.is_station_idle = is_idle || deferred != nullptr,
+                      .is_beside_answers = deferred != nullptr};
   const std::vector<const RequestEntry*> entries = SelectRequests(is_idle, deferred);
   StopOtherReplays(entries, update);
   const bool is_due = time >= next_append_time_;
@@ -220,7 +240,8 @@ void Auditor::UpdateReplays() {
       running_ids.push_back(entry->record->id);
   }
   if (std::exchange(is_idle_, update.is_station_idle) == update.is_station_idle &&
-      update.stopped_ids.empty() && update.started_jobs.empty() && update.appended_tokens.empty()) {
+      was_beside_answers == update.is_beside_answers && update.stopped_ids.empty() &&
+      update.started_jobs.empty() && update.appended_tokens.empty()) {
     return;
   }
   on_replays_changed_(running_ids);

@@ -44,6 +44,8 @@ class Auditor {
   bool IsOwnAudit(const RequestEntry& entry, bool may_substitute) const;
   // Returns this coordinator's oldest audit that has waited for max_deferral_time, or null.
   const RequestEntry* FindDeferredAudit() const;
+  // As FindDeferredAudit, but returns null during the pause after each such audit.
+  const RequestEntry* SelectDeferredAudit(bool is_idle);
   // Returns the requests that this coordinator should replay, the most urgent first.
   std::vector<const RequestEntry*> SelectRequests(bool is_idle, const RequestEntry* deferred) const;
   std::vector<const RequestEntry*> SelectIdleRequests(bool may_start) const;
@@ -66,7 +68,9 @@ class Auditor {
   std::set<std::string> crashed_ids_;  // From this coordinator's crash reports.
   TimePoint busy_time_;                // When the station last had other work.
   TimePoint next_append_time_;
-  bool is_idle_ = false;  // As the engine knows it.
+  std::string deferred_id_;        // Of the deferred audit that is running; empty if none.
+  TimePoint deferred_start_time_;  // Of that audit, or the earliest for the next one.
+  bool is_idle_ = false;           // As the engine knows it.
 };
 
 }  // namespace codedlm::coordinator

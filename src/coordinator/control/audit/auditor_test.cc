@@ -355,6 +355,26 @@ TEST_F(AuditorTest, StationThatIsNeverIdleStillAudits) {
   for (const FakeEngine& engine : engines_) EXPECT_FALSE(engine.is_idle);
 }
 
+TEST_F(AuditorTest, DeferredAuditsLeaveMostOfTheTimeToAnswers) {
+  options_.audit.max_deferral_time = std::chrono::seconds(20);
+  StartAuditingStation();
+  const Stream& stream = OpenStream(2, SubmitRequest(0, MakeSpec(30000)));
+  for (int count = 0; count < 60; ++count) SubmitRequest(0, MakeSpec(5));
+  RunFor(22);
+  const size_t pending_count = GetLog(2).GetStationStatus().audits.pending_count;
+  std::array<int, 3> replay_tick_counts{};  // By coordinator id.
+  for (int tick = 0; tick < 400; ++tick) {
+    for (FakeEngine& engine : engines_) {
+      // Each replay takes a second.
+      if (engine.is_idle) engine.is_stuck = ++replay_tick_counts[engine.id] % 10 != 0;
+    }
+    RunFor(0.1);
+  }
+  ASSERT_FALSE(stream.outcome);
+  EXPECT_LE(std::ranges::max(replay_tick_counts), 100);
+  EXPECT_LT(GetLog(2).GetStationStatus().audits.pending_count, pending_count);
+}
+
 TEST_F(AuditorTest, DeferredAuditsPassOverAReplayThatNeedsTheMemoryOfAnswers) {
   options_.audit.max_deferral_time = std::chrono::seconds(20);
   options_.capacity.plan = {.block = {.value_bytes = 100}, .cache_bytes = 300};
