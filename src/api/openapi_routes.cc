@@ -35,6 +35,7 @@ constexpr std::string_view kSummaries = R"({
   "GET /v1/requests/*/stream": "Resumes a request's stream after the header Last-Event-ID",
   "GET /v1/requests/*/receipt": "Returns the signed record of an answer that passed its audit",
   "DELETE /v1/coordinators/*/quarantine": "Ends the quarantine of a coordinator",
+  "DELETE /v1/peers/*/quarantine": "Ends the quarantine of a peer station",
   "DELETE /v1/requests/*": "Cancels a request, or marks a finished one as read",
   "POST /v1/continuations": "Continues the stream of a peer station's request",
   "GET /v1/status": "Returns the health of the station and of its nodes",

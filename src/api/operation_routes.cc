@@ -23,6 +23,23 @@ void EndQuarantine(ApiContext& context, const RouteCall& call) {
       StatusCode::kNotFound, "there is no coordinator {}", AbbreviateJson(call.path_argument))));
 }
 
+void EndPeerQuarantine(ApiContext& context, const RouteCall& call) {
+  const std::string& name = call.path_argument;
+  const std::vector<coordinator::PeerStationReport> peers =
+      context.log.GetStationStatus().peer_stations;
+  if (std::ranges::count(peers, name, &coordinator::PeerStationReport::name) == 0) {
+    return call.responder->SendResponse(MakeErrorResponse(
+        MakeError(StatusCode::kNotFound, "there is no peer station {}", AbbreviateJson(name))));
+  }
+  RunCommand(context.log, call, "quarantine/peer/" + name,
+             coordinator::MakePeerRelease(name, context.log.GetRevision()),
+             [name, responder = call.responder](const Status& status) {
+               responder->SendResponse(
+                   status.IsOk() ? MakeJsonResponse({{"name", name}, {"is_quarantined", false}})
+                                 : MakeErrorResponse(status));
+             });
+}
+
 Result<net::HttpResponse> AcceptStoreLoss(const ApiContext& context, const RouteCall& call) {
   CODEDLM_ASSIGN_OR_RETURN(const auto expected_id, ParseExpectedRevision(call.request));
   CODEDLM_ASSIGN_OR_RETURN(const int64_t loss_id, context.options.identify_store_loss());
@@ -43,6 +60,8 @@ Result<net::HttpResponse> AcceptStoreLoss(const ApiContext& context, const Route
 }  // namespace
 
 void AddOperationRoutes(ApiContext& context, std::vector<Route>& routes) {
+  routes.push_back({"DELETE", "/v1/peers/*/quarantine", Access::kAdministrator,
+                    [&](const RouteCall& call) { EndPeerQuarantine(context, call); }});
   routes.push_back({"DELETE", "/v1/coordinators/*/quarantine", Access::kAdministrator,
                     [&](const RouteCall& call) { EndQuarantine(context, call); }});
   routes.push_back({"GET", "/v1/revision", Access::kAdministrator, [&](const RouteCall& call) {

@@ -106,12 +106,13 @@ Json FormatModelIdentity(const coordinator::SharedModel& model) {
   return {{"name", model ? model->name : ""}, {"digest", model ? FormatHex(model->digest) : ""}};
 }
 
-Json FormatPeerStation(const coordinator::PeerStationReport& peer) {
+Json FormatPeerStation(const coordinator::PeerStationReport& peer, bool is_quarantined) {
   constexpr std::array kStateNames = {"unreachable", "other_model", "paused", "busy", "ready"};
-  return {{"name", peer.name},
-          {"state", kStateNames.at(static_cast<size_t>(peer.state))},
-          {"delegated_requests", peer.delegated_job_count},
-          {"hosted_requests", peer.hosted_job_count}};
+  return {
+      {"name", peer.name},
+      {"state", is_quarantined ? "quarantined" : kStateNames.at(static_cast<size_t>(peer.state))},
+      {"delegated_requests", peer.delegated_job_count},
+      {"hosted_requests", peer.hosted_job_count}};
 }
 
 Json FormatExclusion(const station::CoordinatorConfig& config,
@@ -240,7 +241,8 @@ Json FormatStatus(const ApiOptions& options, const AdmissionPolicy& policy,
     body["coordinators"].push_back(FormatCoordinator(config, status, id));
   }
   for (const coordinator::PeerStationReport& peer : status.peer_stations) {
-    body["peers"].push_back(FormatPeerStation(peer));
+    body["peers"].push_back(
+        FormatPeerStation(peer, status.audits.quarantined_peers.contains(peer.name)));
   }
   for (const coordinator::ExclusionRecord& exclusion : status.exclusions) {
     body["exclusions"].push_back(FormatExclusion(config, status, exclusion));

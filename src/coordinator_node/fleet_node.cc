@@ -73,6 +73,8 @@ void FleetNode::ConnectStation(coordinator::RequestLog& log, coordinator::Health
     return status.maintenance.is_drained ||
            !status.coordinators[status.coordinator_id].generator.impairment_reason.empty();
   });
+  generator_.SetQuarantineCheck(
+      [&log](const std::string& name) { return log.GetAuditLedger().IsPeerQuarantined(name); });
   generator_.SetSiblingLoadSource([&log] {
     const coordinator::StationStatus status = log.GetStationStatus();
     coordinator::EngineLoad load;

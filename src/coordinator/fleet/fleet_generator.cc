@@ -135,7 +135,7 @@ PeerStationState FleetGenerator::GetPeerState(uint32_t peer_index) const {
   if (ReadDigest(peer.offer->model_digest()) != options_.model_digest) {
     return PeerStationState::kOtherModel;
   }
-  if (!peer.offer->is_ready()) return PeerStationState::kPaused;
+  if (!peer.offer->is_ready() || IsPeerQuarantined(peer_index)) return PeerStationState::kPaused;
   const bool has_room = CountOwnJobs(peer_index) < peer.offer->job_limit() &&
                         CountFreePeerBlocks(peer_index) > 0 &&
                         loop_.GetTime() >= peer.backoff.end_time;
@@ -433,6 +433,7 @@ void FleetGenerator::HandleDeclinedJob(uint32_t peer_index, uint64_t job_id) {
 void FleetGenerator::HandleTokens(uint32_t peer_index, const proto::FleetTokens& message) {
   std::vector<GeneratedToken> tokens;
   for (const proto::FleetTokens::Token& entry : message.tokens()) {
+    if (IsPeerQuarantined(peer_index)) HandleReturnedJob(peer_index, entry.job_id());
     OwnJob* own = FindDelegatedJob(peer_index, entry.job_id());
     if (own == nullptr) continue;
     own->progress_time = loop_.GetTime();

@@ -38,6 +38,11 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
     is_removed_ = std::move(is_removed);
   }
 
+  // A peer whose name satisfies `is_quarantined` gets no job, and loses those that it has.
+  void SetQuarantineCheck(std::function<bool(const std::string&)> is_quarantined) {
+    is_quarantined_ = std::move(is_quarantined);
+  }
+
   // While `is_impaired` returns true, no job of a peer starts here, and running ones soon return.
   void SetImpairmentCheck(std::function<bool()> is_impaired) {
     impairment_check_ = std::move(is_impaired);
@@ -136,6 +141,9 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   uint32_t CountFreePeerBlocks(uint32_t peer_index) const;
   uint32_t GetMaxPeerTokenCount(uint32_t peer_index) const;
   bool IsPeerRemoved(uint32_t peer_index) const;
+  bool IsPeerQuarantined(uint32_t peer_index) const {
+    return is_quarantined_ && is_quarantined_(options_.peer_names[peer_index]);
+  }
   PeerStationState GetPeerState(uint32_t peer_index) const;
   bool MayDelegateTo(uint32_t peer_index) const {
     return !options_.keep_prompts_local && GetPeerState(peer_index) == PeerStationState::kReady;
@@ -199,6 +207,7 @@ class FleetGenerator final : public Generator, public GeneratorListener, private
   Generator& engine_;
   GeneratorListener* listener_ = nullptr;
   std::function<bool(const std::string&)> is_removed_;
+  std::function<bool(const std::string&)> is_quarantined_;
   std::function<bool()> impairment_check_;
   std::function<EngineLoad()> get_sibling_load_ = [] { return EngineLoad(); };
   SharedPrefixes engine_prefixes_;

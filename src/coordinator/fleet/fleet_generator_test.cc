@@ -613,6 +613,20 @@ TEST_F(FleetGeneratorTest, HostKeepsItsJobsWhileALargeJobArrivesOnASlowLink) {
   EXPECT_EQ(CountEngineJobs()[1], 0);
 }
 
+TEST_F(FleetGeneratorTest, PeerInQuarantineSuppliesNoFurtherTokenAndGetsNoJob) {
+  StartJobs(0, 3);
+  ASSERT_THAT(CountEngineJobs(), ElementsAre(2, 1, 0, 0));
+  stations_[0]->fleet.SetQuarantineCheck([](const std::string& name) { return name == "b"; });
+  stations_[0]->recorder.station_names.clear();
+  scheduler_.RunFor(milliseconds(20));
+  EXPECT_NE(stations_[0]->recorder.station_names["3"], "b");
+  scheduler_.RunFor(seconds(3));
+  StartJobs(0, 9);
+  EXPECT_EQ(CountEngineJobs()[1], 0);
+  ExpectFullAnswers(0);
+  EXPECT_EQ(stations_[1]->engine.started_ids.size(), 1);
+}
+
 TEST_F(FleetGeneratorTest, ImpairedCoordinatorReturnsItsHostedJobsAndTakesNoOthers) {
   StartJobs(0, 3);
   ASSERT_THAT(CountEngineJobs(), ElementsAre(2, 1, 0, 0));

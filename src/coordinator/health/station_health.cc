@@ -299,6 +299,18 @@ void CheckAudits(const AuditSummary& audits, StationHealth& health) {
   }
 }
 
+// The ledger also has the stations that are no longer peers.
+void CheckPeerQuarantines(const StationStatus& status, StationHealth& health) {
+  for (const PeerStationReport& peer : status.peer_stations) {
+    const auto quarantine = status.audits.quarantined_peers.find(peer.name);
+    if (quarantine == status.audits.quarantined_peers.end()) continue;
+    health.reasons.push_back(
+        {"peer_quarantined", "",
+         fmt::format("peer station {} has miscomputed request {}, so it gets no jobs", peer.name,
+                     quarantine->second)});
+  }
+}
+
 void CheckCode(const StationStatus& status, const coding::Code& code, StationHealth& health) {
   const uint32_t count = GetDataShardCount(status, code);
   if (status.maintenance.is_reencoding) {
@@ -347,6 +359,7 @@ StationHealth AssessHealth(const StationStatus& status, const coding::Code& code
   CheckClusterVersion(status, health);
   CheckCode(status, code, health);
   CheckAudits(status.audits, health);
+  CheckPeerQuarantines(status, health);
   CheckNodes(status, station_reason, health);
   if (!health.reasons.empty()) {
     health.level = is_paused ? HealthLevel::kPaused : HealthLevel::kDegraded;

@@ -74,6 +74,14 @@ uint64_t FindProducers(const RequestRecord& request, size_t token_count) {
   return mask;
 }
 
+// Returns the station that has computed the whole answer, if the token at `index` is its own. The
+// tokens of `expected_answer` are from an earlier station, whichever one has computed them again.
+std::string FindSoleStationName(const RequestRecord& request, size_t index) {
+  return request.station_names.size() == 1 && index >= request.spec.expected_answer.size()
+             ? request.station_names.front()
+             : "";
+}
+
 Verdict MakeAgreedVerdict(const RequestRecord& request, const AuditReport& report,
                           uint64_t outvoted_mask) {
   if (report.finding == Finding::kConfirmed)
@@ -81,6 +89,8 @@ Verdict MakeAgreedVerdict(const RequestRecord& request, const AuditReport& repor
   Verdict verdict{AuditState::kFailed, report, outvoted_mask};
   if (report.finding == Finding::kWrongToken) {
     verdict.suspect_mask = FindProducers(request, report.matched_token_count + 1);
+    if (verdict.suspect_mask == MakeProducerMask(kExternalProducerId))
+      verdict.faulty_peer_name = FindSoleStationName(request, report.matched_token_count);
   } else if (request.spec.source && request.spec.source->coordinator_id < kExternalProducerId) {
     verdict.suspect_mask = MakeProducerMask(request.spec.source->coordinator_id);
   }
@@ -125,6 +135,14 @@ void QuarantineCoordinators(uint64_t mask, std::string_view action, const Verdic
     ledger.standings[id].fault_reason = fmt::format("{} request {}", action, context.request_id);
     ledger.separated_answer_count = 0;
   }
+}
+
+// A request from before the peer's release starts no quarantine.
+void QuarantinePeer(const std::string& name, const VerdictContext& context, AuditLedger& ledger) {
+  PeerStanding& standing = ledger.peer_standings[name];
+  if (context.submission_revision <= standing.fault_revision) return;
+  standing.fault_revision = context.submission_revision;
+  standing.request_id = context.request_id;
 }
 
 }  // namespace
@@ -223,6 +241,7 @@ void ApplyVerdict(const Verdict& verdict, const VerdictContext& context, AuditLe
   }
   if (verdict.state != AuditState::kFailed) return;
   ++ledger.failed_audit_count;
+  if (!verdict.faulty_peer_name.empty()) QuarantinePeer(verdict.faulty_peer_name, context, ledger);
   if (std::has_single_bit(verdict.suspect_mask))
     return QuarantineCoordinators(verdict.suspect_mask, "it has miscomputed", context, ledger);
   // A separation only serves to find the faulty suspect.

@@ -38,6 +38,7 @@ struct Verdict {
   uint64_t outvoted_mask = 0;     // Auditors whose report two others contradict.
   uint64_t suspect_mask = 0;      // At least one of them has made the answer wrong.
   uint64_t unconfirmed_mask = 0;  // The producers of a failed answer without an agreed report.
+  std::string faulty_peer_name;   // Set if one peer station is the only suspect.
 };
 
 // `auditor_mask` has the coordinators that may still report, also those that are down.

@@ -174,4 +174,19 @@ Mutation MakeQuarantineRelease(uint32_t coordinator_id, store::Revision revision
   return {.subject = kAuditLedgerKey, .plan = std::move(plan)};
 }
 
+Mutation MakePeerRelease(std::string name, store::Revision revision) {
+  auto plan = [name = std::move(name), revision](
+                  const StationState& state,
+                  store::Transaction& transaction) -> std::optional<Status> {
+    AuditLedger ledger = state.GetAuditLedger();
+    if (!ledger.IsPeerQuarantined(name)) return Status();
+    PeerStanding& standing = ledger.peer_standings[name];
+    standing.release_revision = std::max(revision, standing.fault_revision);
+    transaction.conditions.push_back({kAuditLedgerKey, state.GetKeyRevision(kAuditLedgerKey)});
+    transaction.puts.push_back(EncodeAuditLedger(ledger));
+    return std::nullopt;
+  };
+  return {.subject = kAuditLedgerKey, .plan = std::move(plan)};
+}
+
 }  // namespace codedlm::coordinator

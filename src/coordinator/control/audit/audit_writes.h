@@ -49,5 +49,7 @@ Result<AuditRecord> MakeInitialAudit(const RequestLogOptions& options, RequestSp
 
 // Succeeds once the coordinator is not in quarantine. `revision` is the mirror's.
 Mutation MakeQuarantineRelease(uint32_t coordinator_id, store::Revision revision);
+// Likewise for the peer station `name`.
+Mutation MakePeerRelease(std::string name, store::Revision revision);
 
 }  // namespace codedlm::coordinator

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "coordinator/control/audit/audit_fixture.h"
+#include "coordinator/control/audit/audit_writes.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -77,6 +78,40 @@ TEST_F(AuditorTest, CorrectionDoesNotPreferTheStationOfTheFailedAnswer) {
   ASSERT_TRUE(RunUntil([&] { return GetGenerator(0).jobs.contains(correction_id); }));
   EXPECT_THAT(GetGenerator(0).jobs[correction_id].cached_token_counts, IsEmpty());
   EXPECT_TRUE(GetGenerator(0).jobs[correction_id].is_correction);
+}
+
+TEST_F(AuditorTest, PeerStaysInQuarantineUntilItsReleaseAndEarlierAnswersDoNotRenewIt) {
+  StartAuditingStation();
+  const auto is_quarantined = [&] { return GetLog(2).GetAuditLedger().IsPeerQuarantined("peer"); };
+  for (auto& engine : engines_) engine.is_delegating = true;
+  EXPECT_EQ(AwaitAudit(SubmitRequest(0, MakeSpec(5))).audit.state, AuditState::kPassed);
+  EXPECT_FALSE(is_quarantined());
+
+  const auto submit_wrong_answer = [&] {
+    for (auto& engine : engines_) engine.wrong_answer_index = 2;
+    RequestSpec spec = MakeSpec(5);
+    spec.batch_id = "batch";  // It gets no correction.
+    return SubmitRequest(0, spec);
+  };
+  AwaitAudit(submit_wrong_answer());
+  RunFor(60);
+  EXPECT_TRUE(is_quarantined());
+  EXPECT_THAT(ListQuarantinedIds(), IsEmpty());
+
+  for (auto& engine : engines_) engine.is_stuck = true;
+  const std::string earlier_id = submit_wrong_answer();
+  RunFor(1);
+  EXPECT_TRUE(AwaitResult<Status>([&](auto on_done) {
+                GetLog(1).CommitCommand({"quarantine"},
+                                        MakePeerRelease("peer", GetLog(1).GetRevision()), on_done);
+              }).IsOk());
+  for (auto& engine : engines_) engine.is_stuck = false;
+  EXPECT_EQ(AwaitAudit(earlier_id).audit.state, AuditState::kFailed);
+  RunFor(1);
+  EXPECT_FALSE(is_quarantined());
+  AwaitAudit(submit_wrong_answer());
+  RunFor(1);
+  EXPECT_TRUE(is_quarantined());
 }
 
 }  // namespace

@@ -285,6 +285,9 @@ class ReplicatedRequestLog final : public RequestLog {
     if (status.pause_reason.empty()) status.pause_reason = assigner_.DescribeStall();
     status.counters = counters_;
     status.audits = auditor_.GetSummary();
+    for (const auto& [name, standing] : GetAuditLedger().peer_standings) {
+      if (standing.IsQuarantined()) status.audits.quarantined_peers[name] = standing.request_id;
+    }
     status.space_error = store_.CheckFreeSpace().GetMessage();
     status.write_error = store_.CheckCommits().GetMessage();
     if (status.write_error.empty()) status.write_error = store_.CheckProtection().GetMessage();

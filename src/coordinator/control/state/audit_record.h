@@ -81,8 +81,23 @@ struct CoordinatorStanding {
   uint32_t failure_count = 0;
 };
 
+// What audits have established about one peer station.
+struct PeerStanding {
+  bool operator==(const PeerStanding&) const = default;
+  bool IsQuarantined() const { return fault_revision > release_revision; }
+
+  // The submission revision and id of the latest request that it has provably miscomputed.
+  store::Revision fault_revision = 0;
+  std::string request_id;
+  store::Revision release_revision = 0;  // When the administrator last ended its quarantine.
+};
+
 struct AuditLedger {
   bool operator==(const AuditLedger&) const = default;
+  bool IsPeerQuarantined(const std::string& name) const {
+    const auto standing = peer_standings.find(name);
+    return standing != peer_standings.end() && standing->second.IsQuarantined();
+  }
 
   std::map<uint32_t, CoordinatorStanding> standings;  // By coordinator id.
   // While positive, the coordinators share no cache data, so that each answer has one producer. It
@@ -91,6 +106,7 @@ struct AuditLedger {
   store::Revision separation_revision = 0;
   uint64_t failed_audit_count = 0;
   std::vector<AuditSigner> signers;
+  std::map<std::string, PeerStanding> peer_standings;  // By station name.
 };
 
 // The station's part of the result of audits.
@@ -99,6 +115,8 @@ struct AuditSummary {
   Duration longest_wait{};     // Of those, since this replica saw them finish.
   uint64_t failed_count = 0;
   bool is_cache_separated = false;
+  // By the name of each peer station in quarantine: the id of a request that it has miscomputed.
+  std::map<std::string, std::string> quarantined_peers;
 };
 
 }  // namespace codedlm::coordinator

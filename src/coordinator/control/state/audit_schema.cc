@@ -117,6 +117,13 @@ store::Transaction::Put EncodeAuditLedger(const AuditLedger& ledger) {
     stored.set_station_name(signer.station_name);
     stored.set_certificate(signer.certificate);
   }
+  for (const auto& [name, standing] : ledger.peer_standings) {
+    proto::AuditLedgerValue::PeerStanding& stored = *value.add_peer_standings();
+    stored.set_station_name(name);
+    stored.set_fault_revision(standing.fault_revision);
+    stored.set_request_id(standing.request_id);
+    stored.set_release_revision(standing.release_revision);
+  }
   return EncodeValue(kAuditLedgerKey, value);
 }
 
@@ -133,6 +140,10 @@ Result<AuditLedger> DecodeAuditLedger(const store::KeyChange& change) {
   }
   for (const proto::AuditLedgerValue::Signer& stored : value.signers())
     ledger.signers.push_back({stored.station_name(), stored.certificate()});
+  for (const proto::AuditLedgerValue::PeerStanding& stored : value.peer_standings()) {
+    ledger.peer_standings[stored.station_name()] = {stored.fault_revision(), stored.request_id(),
+                                                    stored.release_revision()};
+  }
   return ledger;
 }
 

@@ -1,0 +1,51 @@
+"""A peer station that miscomputes loses its jobs after the first failed audit."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from audit_support import start_miscomputing
+from cooperative_support import run_cooperative_command, start_cooperative, wait_for_peers
+from load_tool.checker import compute_reference_answers
+from load_tool.processes import wait_until
+from load_tool.station import get_binary_path, run_command, start_station
+
+HOME_OPTIONS = (
+    *("--coordinators", 2, "--devices", 1, "-k", 1, "-f", 0),
+    *("--coordinator-option", "min_local_job_count=0"),  # An idle peer gets a part of each burst.
+)
+BODY = {"max_tokens": 20, "ignore_eos": True, "return_token_ids": True}
+BODIES = [BODY | {"prompt": f"Plot {index}", "seed": index} for index in range(8)]
+
+
+def test_faulty_peer_gets_no_jobs_until_its_release(tiny_model, tmp_path):
+    directory = tmp_path / "cooperative"
+    with (
+        start_cooperative(tiny_model, directory, {"south": ()}) as ([south], _),
+        start_station(tiny_model, directory / "stations/north", HOME_OPTIONS) as north,
+    ):
+        run_cooperative_command(directory, "cooperative", "sync")
+        start_miscomputing(south, 0, "always")
+        wait_for_peers([north, south])
+        home = north.replicas[0]
+
+        def fetch_answers():
+            with ThreadPoolExecutor(len(BODIES)) as pool:
+                return list(
+                    pool.map(lambda body: home.fetch_json("/v1/completions", "POST", body), BODIES)
+                )
+
+        def list_peer_states():
+            return [status["peers"][0]["state"] for status in north.fetch_statuses()]
+
+        wait_until(
+            lambda: any(answer["computed_at"] == ["south"] for answer in fetch_answers()),
+            "south computes an answer",
+        )
+        wait_until(lambda: list_peer_states() == ["quarantined"] * 2, "south is in quarantine")
+        reasons = home.fetch_json("/v1/status")["health_reasons"]
+        assert "peer_quarantined" in [reason["code"] for reason in reasons]
+        token_ids = [answer["choices"][0]["token_ids"] for answer in fetch_answers()]
+        assert token_ids == compute_reference_answers(tiny_model, BODIES)
+
+        release = ("board", "release", "--peer", "south", "--directory", north.directory)
+        run_command(get_binary_path(), *release)
+        wait_until(lambda: list_peer_states() == ["ready"] * 2, "south takes jobs")
