@@ -5,4 +5,4 @@
 - **Cause.** That list is from the operator's registry, and the advice did not name the command that sends it.
 - **Fix.** The advice names `cooperative sync`.
 - **Cost.** None.
-- **Test.** `test_command_ends_once_no_coordinator_is_recovering` in `tests/store/test_accept_loss_wait.py`.
+- **Test.** `test_command_ends_once_no_coordinator_can_recover` in `tests/store/test_accept_loss_wait.py`.

@@ -1,3 +1,4 @@
+#include <set>
 #include <thread>
 
 #include "admin/spec_client.h"
@@ -13,20 +14,58 @@ constexpr auto kVoterContactTimeout = std::chrono::seconds(15);
 constexpr auto kPollInterval = std::chrono::milliseconds(250);
 constexpr int kMaxAcceptanceAttemptCount = 3;
 
+struct StoreProgress {
+  bool is_complete = false;
+  std::string obstacles;  // A line for each coordinator without the store.
+};
+
+// A minority that cannot write would never get its copy.
+StoreProgress GetStoreProgress(const Json& status) {
+  StoreProgress progress;
+  size_t running_count = 0;
+  size_t recovering_count = 0;
+  size_t unwritable_count = 0;
+  for (const Json& entry : status.at("coordinators")) {
+    if (entry.at("state") != "recovering") {
+      running_count += entry.at("state") == "unavailable" ? 0 : 1;
+      continue;
+    }
+    const bool has_disk_error =
+        std::ranges::any_of(status.at("health_reasons"), [&](const Json& reason) {
+          return reason.at("code") == "disk_error" && reason.at("node") == entry.at("board");
+        });
+    ++recovering_count;
+    unwritable_count += has_disk_error ? 1 : 0;
+    progress.obstacles += fmt::format(
+        "\n  coordinator {}: {}", FormatJson(entry.at("id")),
+        has_disk_error ? "it cannot write to its disk; free some space, or replace its card"
+                       : client::GetText(entry, "reason"));
+  }
+  progress.is_complete =
+      recovering_count == unwritable_count &&
+      (unwritable_count == 0 || 2 * running_count > status.at("coordinators").size());
+  return progress;
+}
+
 Status WaitForStore(client::StationClient& client) {
   const auto deadline = std::chrono::steady_clock::now() + kStoreRecoveryTimeout;
+  std::set<std::string> printed_obstacles;
   while (true) {
     const Result<Json> status = client.FetchJson({.path = "/v1/status"});
-    if (status.IsOk() && std::ranges::none_of(status->at("coordinators"), [](const Json& entry) {
-          return entry.at("state") == "recovering";
-        })) {
+    const StoreProgress progress =
+        status.IsOk() ? GetStoreProgress(*status)
+                      : StoreProgress{.obstacles = "\n  " + status.GetStatus().GetMessage()};
+    if (progress.is_complete) {
+      fmt::print("The store runs again{}{}\n",
+                 progress.obstacles.empty() ? "." : ", except on:", progress.obstacles);
       return {};
     }
     if (std::chrono::steady_clock::now() > deadline) {
-      return MakeError(StatusCode::kUnavailable, "the store has not started after {} minutes: {}",
-                       kStoreRecoveryTimeout.count(),
-                       status.IsOk() ? "see 'codedlm status'" : status.GetStatus().GetMessage());
+      return MakeError(StatusCode::kUnavailable, "the store has not started after {} minutes:{}",
+                       kStoreRecoveryTimeout.count(), progress.obstacles);
     }
+    if (printed_obstacles.insert(progress.obstacles).second)
+      fmt::print(stderr, "Waiting for the store:{}\n", progress.obstacles);
     std::this_thread::sleep_for(kPollInterval);
   }
 }
@@ -68,15 +107,16 @@ Status AcceptStoreLoss(client::StationClient& client, const std::filesystem::pat
     result = SendAcceptance(client, directory);
   }
   CODEDLM_ASSIGN_OR_RETURN(const Json reply, std::move(result));
-  fmt::print("Accepted: {}.\n", reply.at("accepted_loss").get<std::string>());
-  std::fflush(stdout);
-  CODEDLM_RETURN_IF_ERROR(WaitForStore(client));
+  // Revoked keys can work before the wait ends, and a repeated command finds no loss.
   fmt::print(
-      "The store runs again. Check 'codedlm key list' and 'codedlm evidence list': revoke each "
+      "Accepted: {}.\n"
+      "Once the store runs, check 'codedlm key list' and 'codedlm evidence list': revoke each "
       "key again whose revocation was lost, and replace each board whose exclusion was lost.\n"
       "In a cooperative, run 'codedlm cooperative sync', which restores the revocations of member "
-      "keys.\n");
-  return {};
+      "keys.\n",
+      reply.at("accepted_loss").get<std::string>());
+  std::fflush(stdout);
+  return WaitForStore(client);
 }
 
 CommandRegistration::Action DefineStoreAcceptLoss(CLI::App& command) {

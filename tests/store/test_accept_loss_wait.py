@@ -10,8 +10,8 @@ import pytest
 from load_tool.station import get_binary_path
 
 
-@pytest.mark.parametrize("final_state", ["impaired", "other_model"])
-def test_command_ends_once_no_coordinator_is_recovering(final_state):
+@pytest.mark.parametrize("final_state", ["impaired", "other_model", "recovering"])
+def test_command_ends_once_no_coordinator_can_recover(final_state):
     pending_states = ["recovering", "recovering", final_state]
     # A voter counts as absent after 450 ms without a message, so either call can get a 503.
     refused_methods = {"GET", "POST"}
@@ -35,8 +35,15 @@ def test_command_ends_once_no_coordinator_is_recovering(final_state):
             if self.path.endswith("/revision"):
                 self.send_json({"revision": 1})
                 return
-            states = ("ready", "unavailable", (pending_states or [final_state]).pop(0))
-            self.send_json({"coordinators": [{"state": state} for state in states]})
+            second_state = "ready" if final_state == "recovering" else "unavailable"
+            states = ("ready", second_state, (pending_states or [final_state]).pop(0))
+            coordinators = [
+                {"id": index, "board": f"coordinator-{index}", "state": state, "reason": "copying"}
+                for index, state in enumerate(states)
+            ]
+            disk_error = {"code": "disk_error", "node": "coordinator-2"}
+            reasons = [] if pending_states else [disk_error]
+            self.send_json({"coordinators": coordinators, "health_reasons": reasons})
 
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -47,5 +54,7 @@ def test_command_ends_once_no_coordinator_is_recovering(final_state):
         finally:
             server.shutdown()
     assert "The store runs again" in result.stdout, result.stderr
-    assert "codedlm cooperative sync" in result.stdout
+    assert result.stdout.index("codedlm cooperative sync") < result.stdout.index("runs again")
+    assert result.stderr.count("coordinator 2: copying") == 1
+    assert ("coordinator 2: it cannot write" in result.stdout) == (final_state == "recovering")
     assert pending_states == []
