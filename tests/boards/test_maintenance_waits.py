@@ -108,7 +108,9 @@ def test_answer_that_outlasts_the_timeout_causes_no_rollback(network):
                 )
                 deadline = time.monotonic() + timeout_s + 1
                 while time.monotonic() < deadline:
-                    assert b"[DONE]" not in response.readline()
+                    line = response.readline()
+                    assert line and b"[DONE]" not in line
+                assert update.poll() is None
                 assert network.fetch_spec()["rollback_reason"] == ""
             finally:
                 update.kill()

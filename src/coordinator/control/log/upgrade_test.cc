@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/base64.h"
 #include "coordinator/control/log/upgrade_fixture.h"
 
 namespace codedlm::coordinator {
@@ -85,6 +86,34 @@ TEST_F(UpgradeTest, StoredAnswersBecomeUnread) {
   RestartUpgraded({0, 1, 2});
   ASSERT_EQ(GetLog(0).GetClusterVersion(), kMaxClusterVersion);
   EXPECT_EQ(std::ranges::count(GetLog(0).ListRequests(), true, &ListedRequest::is_unread), 150);
+}
+
+TEST_F(UpgradeTest, AnyCoordinatorCompletesAnInterruptedMigration) {
+  for (int index = 0; index < 150; ++index) {
+    const std::string id = CommitLegacyRequest(MakeSpec(1), {7});
+    CommitPuts({EncodeOutcome(id, RequestState::kLengthReached, "")});
+    if (index < 10) CommitPuts({EncodeUndelivered(id)});
+  }
+  CommitPuts({EncodeClusterVersion({.target_version = kMaxClusterVersion})});
+  StopLegacyCoordinator(0);
+  UpgradeCoordinators({2});
+  ASSERT_EQ(GetLog(2).GetClusterVersion(), kMaxClusterVersion);
+  EXPECT_EQ(std::ranges::count(GetLog(2).ListRequests(), true, &ListedRequest::is_unread), 150);
+}
+
+TEST_F(UpgradeTest, SnapshotHasEverythingButTheRequests) {
+  std::vector<store::Transaction::Put> puts;
+  for (uint32_t slot = 1; slot < 20; ++slot) puts.push_back(EncodeSlot(slot, /*generation=*/1));
+  puts.push_back(EncodeApiKey({.user = "user"}));
+  CommitPuts(puts);
+  const std::string id = CommitLegacyRequest(MakeSpec(5), {7});
+  RestartUpgraded({0, 1, 2});
+  ASSERT_FALSE(snapshots_.empty());
+  for (const store::Transaction::Put& put : puts) {
+    EXPECT_THAT(snapshots_[0], HasSubstr(EncodeBase64(put.key)));
+    EXPECT_THAT(snapshots_[0], HasSubstr(EncodeBase64(put.value)));
+  }
+  EXPECT_THAT(snapshots_[0], ::testing::Not(HasSubstr(EncodeBase64(MakeSpecKey(id)))));
 }
 
 TEST_F(UpgradeTest, MajorityServesAtOnceWithoutTheThirdCoordinator) {
