@@ -57,6 +57,9 @@ class RollingUpgrade {
     } else if (IsStationDrained()) {
       PrintProgress("an earlier command has drained the station; run 'codedlm resume'");
     }
+    if (skipped_device_) {
+      return skip_error_.AddContext("repair or replace one board, and run this command again");
+    }
     const StatusNodes remaining_nodes = ListOutdatedNodes();
     if (remaining_nodes.empty()) return WaitForClusterVersion();
     return MakeError(StatusCode::kUnavailable,
@@ -109,7 +112,9 @@ class RollingUpgrade {
       CODEDLM_RETURN_IF_ERROR(
           WaitForCompletion(options_.timeout, [&] { return SelectNodes(nodes); }));
       if (nodes.empty()) return {};
-      CODEDLM_RETURN_IF_ERROR(UpgradeNodes(nodes));
+      const Status status = UpgradeNodes(nodes);
+      if (status.IsOk()) continue;
+      return skipped_device_ ? status.AddContext(skip_error_.GetMessage() + "; and then") : status;
     }
   }
 
@@ -141,7 +146,9 @@ class RollingUpgrade {
     return {};
   }
 
-  std::string FindUpgradeObstacle(const StatusNodes& nodes) const {
+  std::string FindUpgradeObstacle(StatusNodes nodes) const {
+    // Its installation may still be running, if only the connection has failed.
+    if (skipped_device_) nodes.push_back(*skipped_device_);
     return HasServingCoordinator() ? FindRestartObstacle(status_, nodes)
                                    : "no coordinator can answer";
   }
@@ -155,7 +162,7 @@ class RollingUpgrade {
   StatusNodes ListOutdatedNodes() const {
     StatusNodes nodes = ListStatusNodes(status_);
     std::erase_if(nodes, [this](StatusNode node) {
-      return IsUpgraded(node) || GetState(node) == "excluded";
+      return IsUpgraded(node) || GetState(node) == "excluded" || node == skipped_device_;
     });
     return nodes;
   }
@@ -245,7 +252,13 @@ class RollingUpgrade {
           *std::ranges::find_first_of(nodes, ListBoardNodes(status_, node)) == node;
       (is_first ? first_nodes : other_nodes).push_back(node);
     }
-    CODEDLM_RETURN_IF_ERROR(RunOnBoards(first_nodes, options_.install_package));
+    if (Status status = RunOnBoards(first_nodes, options_.install_package); !status.IsOk()) {
+      // After a second failure, the package may be the cause.
+      if (skipped_device_ || nodes.size() > 1 || nodes[0].is_coordinator) return status;
+      skipped_device_ = nodes[0];
+      skip_error_ = status.AddContext(nodes[0].GetName());
+      return {};
+    }
     CODEDLM_RETURN_IF_ERROR(WaitForReturn(first_nodes));
     // A node that has not restarted with its board is on another host than the layout says.
     std::erase_if(other_nodes, [this](StatusNode node) {
@@ -276,6 +289,8 @@ class RollingUpgrade {
   const UpgradeOptions& options_;
   Json status_;
   TimePoint settle_start_time_;
+  std::optional<StatusNode> skipped_device_;  // Its board could not install the package.
+  Status skip_error_;
   bool must_resume_ = false;  // Whether the station has a drain of this command.
 };
 

@@ -183,6 +183,29 @@ def test_work_of_a_legacy_coordinator_is_progress_of_a_drain(station, work):
         run_drain(station, "--coordinator", 0, timeout_seconds=1)
 
 
+@pytest.mark.parametrize("failure_count", [1, 2])
+def test_one_device_that_cannot_install_the_package_blocks_no_other(
+    station, tmp_path, failure_count
+):
+    station.upgraded_names = {*COORDINATOR_NAMES, *list_device_names(3)}
+    failure_file, ssh_program = tmp_path / "failure", tmp_path / "ssh"
+    failure_file.write_text("failure\n" * failure_count)
+    ssh_program.write_text(
+        '#!/bin/sh\ncase "$*" in *--install*) ;; *) exit 0 ;; esac\n'
+        f'[ -s "{failure_file}" ] || exit 0\nsed -i 1d "{failure_file}"\nexit 1\n'
+    )
+    ssh_program.chmod(0o755)
+    command = make_upgrade_command(station, tmp_path, ssh_program)
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as upgrade:
+        for line in upgrade.stderr:
+            name = line.removeprefix("upgrading ").strip()
+            if name in list_device_names(failure_count):
+                station.install_packages([name])
+    assert upgrade.returncode == 1
+    assert "device 0: cannot install the package" in line
+    assert station.events == ([["device 1"], ["device 2"]] if failure_count == 1 else [])
+
+
 def test_coordinators_precede_the_devices(station, tmp_path):
     station.upgraded_names = set(list_device_names(2))
     run_upgrade(station, tmp_path)
