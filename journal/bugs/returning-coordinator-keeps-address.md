@@ -11,6 +11,7 @@
 - **Cost.** Until the removal, both boards answer for up to 15 s.
 - **Also fixed.** The kernel deletes an address's routes with it, so a restored address had no gateway. The agent now saves and restores the interface's routes
   (`HostAddressesTest.RestoredStaticAddressHasItsRoutes`).
+- **Regression.** A tester of the fix (a model) saw a second address in the subnet vanish with the first. The agent now sets `promote_secondaries` on the interface, which the same test checks.
 - **Open.** A board without a second address is unreachable afterwards. Any address that the agent chose could belong to a machine that is off, or to the DHCP range.
   `test_board_keeps_an_address_after_it_has_released_its_only_one` is expected to fail.
 - **Tests.** `test_replaced_coordinator_releases_a_static_address` and `test_replaced_coordinator_releases_a_static_address_that_blocks_its_successor` in

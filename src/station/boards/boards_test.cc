@@ -56,6 +56,9 @@ TEST(HostAddressesTest, RestoredStaticAddressHasItsRoutes) {
     ASSERT_TRUE(address && RemoveStaticAddress(*address).IsOk());
     EXPECT_EQ(std::system("test -z \"$(ip -4 route)\""), 0);
     EXPECT_EQ(RestoreStaticAddress(*address).GetMessage(), "");
+    EXPECT_EQ(std::system("ip address add 10.0.0.6/24 dev eth0"), 0);
+    ASSERT_TRUE(RemoveStaticAddress(*address).IsOk());
+    EXPECT_TRUE(FindStaticAddress("10.0.0.6")) << "a secondary address must remain";
     EXPECT_EQ(std::system("ip route | grep -q 'default via 10.0.0.1' && "
                           "ip route | grep -q '10.2.0.0/16 via 10.1.0.1'"),
               0);

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <ifaddrs.h>
+#include <linux/ip.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <unistd.h>
@@ -104,6 +105,24 @@ std::vector<std::string> ListInterfaceRoutes(uint32_t interface_index) {
   return routes;
 }
 
+// Sets promote_secondaries, which the unit's ProtectKernelTunables makes read-only in /proc.
+// Without it, the kernel deletes a subnet's further addresses with its first one.
+bool EnableSecondaryPromotion(uint32_t interface_index) {
+  const struct Request {
+    nlmsghdr header;
+    ifinfomsg message;
+    std::array<rtattr, 4> nested_attributes;
+    uint32_t value;
+  } request{{sizeof(Request), RTM_SETLINK, NLM_F_REQUEST | NLM_F_ACK},
+            {.ifi_index = static_cast<int>(interface_index)},
+            {{{5 * sizeof(rtattr), IFLA_AF_SPEC},
+              {4 * sizeof(rtattr), AF_INET},
+              {3 * sizeof(rtattr), IFLA_INET_CONF},
+              {2 * sizeof(rtattr), IPV4_DEVCONF_PROMOTE_SECONDARIES}}},
+            1};
+  return SendNetlinkRequest(request.header).has_value();
+}
+
 // `type` is RTM_NEWADDR or RTM_DELADDR.
 Status ChangeAddress(uint16_t type, uint32_t interface_index, const std::string& host,
                      uint8_t prefix_length = 32) {
@@ -178,6 +197,8 @@ std::optional<StaticAddress> FindStaticAddress(const std::string& host) {
 }
 
 Status RemoveStaticAddress(const StaticAddress& address) {
+  if (!EnableSecondaryPromotion(address.interface_index))
+    return MakeFileError("set promote_secondaries for", address.host);
   return ChangeAddress(RTM_DELADDR, address.interface_index, address.host, address.prefix_length);
 }
 
