@@ -59,6 +59,9 @@ class StationUpdate {
     }
     if (reply_ && !reply_->has_store) reply_.reset();
     CODEDLM_ASSIGN_OR_RETURN(record_, reply_ ? reply_->record : std::move(record));
+    for (const Json& node : reply_ ? reply_->body.at("nodes") : Json::array()) {
+      if (node.at("is_in_contact") == false) absent_nodes_.insert(client::GetText(node, "node"));
+    }
     CODEDLM_ASSIGN_OR_RETURN(previous_spec_, station::ParseSpecText(record_.content.station_toml));
     CODEDLM_ASSIGN_OR_RETURN(content_, directory_.ReadEditedContent());
     CODEDLM_RETURN_IF_ERROR(CheckBaseRevision());
@@ -297,6 +300,11 @@ class StationUpdate {
       for (const station::ReportingBoard& board : installer_.ListMemberBoards(spec_)) {
         if (board.rejected_revision != record_.revision) continue;
         const station::NodeName& node = board.nodes[0].name;
+        // Only the station can tell whether such a node also fails with its previous files.
+        if (const std::string name = station::FormatNodeName(node);
+            absent_nodes_.contains(name) || record_.rollout.failing_boards.contains(name)) {
+          continue;
+        }
         boards.push_back({.nodes = {{node.role == net::NodeRole::kCoordinator, node.id}},
                           .rejection_reason = fmt::format("board {} reports: {}", board.serial,
                                                           board.rejection_reason),
@@ -379,8 +387,9 @@ class StationUpdate {
   station::StationSpec previous_spec_;
   station::StationSpec spec_;
   station::SpecContent content_;
-  std::optional<SpecReply> reply_;  // The latest from a coordinator that has the store.
-  SpecRecord record_;               // The latest that is known.
+  std::optional<SpecReply> reply_;      // The latest from a coordinator that has the store.
+  SpecRecord record_;                   // The latest that is known.
+  std::set<std::string> absent_nodes_;  // Before the update.
   std::string exported_revision_;
   bool has_new_key_ = false;
   bool is_rolled_back_ = false;

@@ -133,11 +133,16 @@ def test_rollback_beside_a_broken_coordinator_resumes_the_station(network):
     data_directory.rename(broken.directory / "lost-data")
     data_directory.touch()  # The coordinator then exits at each start.
     broken.switch_on()
-    wait_until(lambda: broken.read_log().count("coordinator exited") > 3, "it keeps exiting")
+
+    def count_exits():
+        return broken.read_log().split("reverting")[-1].count("exited with code 1\n")
+
+    wait_until(lambda: count_exits() > 3, "the coordinator keeps exiting")
     network.wait_for_states({"coordinator-2": "unavailable"})
     network.add_option("coordinator", "notice = 'Frost'")
     with pytest.raises(LoadToolError, match="board of coordinator-2 keeps its previous files"):
         network.run_on_station(*ALL_AT_ONCE, "--timeout-seconds", 3600)
+    wait_until(lambda: count_exits() > 3, "it does so with its previous files")
     network.edit_spec("Frost", "Hail")
     network.add_option("device", BROKEN_DEVICE_OPTION)
     with pytest.raises(LoadToolError, match=r"was rolled back.*device exited"):
