@@ -74,6 +74,23 @@ Status ConvertStep(Json& step) {
   return {};
 }
 
+// In `tokenizers`, the first piece is each one that starts at the original text's first byte. That
+// is the first in order only if the earlier steps have neither added nor removed text.
+Status CheckFirstPiece(const Json& step, bool& has_splitter, bool& has_changed_text) {
+  for (const Json& child : GetMember(step, "pretokenizers"))
+    CODEDLM_RETURN_IF_ERROR(CheckFirstPiece(child, has_splitter, has_changed_text));
+  const Json& type = GetMember(step, "type");
+  if (GetMember(step, "prepend_scheme") == "first" && has_splitter && has_changed_text) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "unsupported Metaspace with prepend_scheme \"first\" after steps that both "
+                     "split and change the text");
+  }
+  has_splitter |= type != "Sequence";
+  has_changed_text |=
+      type == "ByteLevel" || type == "Metaspace" || GetMember(step, "behavior") == "Removed";
+  return {};
+}
+
 // `tokenizers` ignores the stored id. A token has its id in the vocabulary, or else the next one
 // after the vocabulary's size. If the vocabulary has gaps, that may be another token's id, so the
 // stored one counts.
@@ -116,6 +133,10 @@ Status ConvertTokenizerFile(Json& tokenizer) {
     if (tokenizer.contains(name))
       CODEDLM_RETURN_IF_ERROR(ConvertStep(tokenizer[name]).AddContext(name));
   }
+  bool has_splitter = false;
+  bool has_changed_text = !GetMember(tokenizer, "normalizer").is_null();
+  CODEDLM_RETURN_IF_ERROR(
+      CheckFirstPiece(GetMember(tokenizer, "pre_tokenizer"), has_splitter, has_changed_text));
   const Json& vocabulary = GetMember(GetMember(tokenizer, "model"), "vocab");
   // Loading the tokenizer reports a model of another type.
   if (!vocabulary.is_object() || !IsSet(GetMember(tokenizer, "added_tokens"))) return {};

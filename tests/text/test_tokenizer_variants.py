@@ -6,7 +6,16 @@ import random
 import pytest
 from test_tokenizers import FAMILIES, assert_same_tokens, train_sentencepiece
 from tokenizer_support import build_tokenizer, generate_texts, run_tokenize, tokenize_requests
-from tokenizers import AddedToken, Regex, Tokenizer, decoders, models, pre_tokenizers, processors
+from tokenizers import (
+    AddedToken,
+    Regex,
+    Tokenizer,
+    decoders,
+    models,
+    normalizers,
+    pre_tokenizers,
+    processors,
+)
 from transformers import AutoTokenizer, PreTrainedTokenizerFast
 
 ADDED_NAMES = ["<|user|>", "<|bot|>", "glyphosate", "µg", "Düngerlösung", "đất", "kg N", "e\u0301x"]
@@ -159,6 +168,28 @@ def test_unknown_member_of_the_tokenizer_is_refused(tmp_path, path):
     section["future_option"] = True
     write_json_files(tmp_path, {"tokenizer.json": description})
     assert_tokenizer_refused(tmp_path, '"future_option"')
+
+
+@pytest.mark.parametrize(
+    ("normalizer", "splitter", "is_supported"),
+    [
+        (None, pre_tokenizers.Digits(), True),
+        (normalizers.Prepend("\u2581"), pre_tokenizers.Digits(), False),
+        (None, pre_tokenizers.Split(Regex("[a-z]+"), "removed", invert=True), False),
+    ],
+)
+def test_first_piece_of_metaspace_is_that_of_tokenizers(
+    tmp_path, normalizer, splitter, is_supported
+):
+    tokenizer = Tokenizer(models.BPE({text: i for i, text in enumerate("\u25811ab")}, []))
+    metaspace = pre_tokenizers.Metaspace(prepend_scheme="first")
+    tokenizer.normalizer, tokenizer.decoder = normalizer, decoders.Metaspace()
+    tokenizer.pre_tokenizer = pre_tokenizers.Sequence([splitter, metaspace])
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    if is_supported:
+        assert_same_tokens(tmp_path, ["1a b", "a1"], lambda text: tokenizer.encode(text).ids)
+    else:
+        assert_tokenizer_refused(tmp_path, 'prepend_scheme "first"')
 
 
 @pytest.mark.parametrize("key", ["do_lower_case", "future_option", "split_special_tokens"])
