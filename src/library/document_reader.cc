@@ -59,6 +59,20 @@ bool IsReadable(std::string_view page) {
   return invalid_count * 10 <= page.size() && !ListKeywords(page).empty();
 }
 
+// Removes each sequence such as "\x1b[1;31m", whose digits would read as text.
+std::string RemoveColorCodes(std::string_view text) {
+  constexpr std::string_view kStart = "\x1b[";
+  std::string result;
+  for (size_t start = 0; (start = text.find(kStart)) != std::string_view::npos;) {
+    const size_t end =
+        std::min(text.find_first_not_of("0123456789;", start + kStart.size()), text.size());
+    const bool is_color_code = text.substr(end).starts_with('m');
+    result += text.substr(0, is_color_code ? start : end);
+    text.remove_prefix(is_color_code ? end + 1 : end);
+  }
+  return result.append(text);
+}
+
 Result<DocumentText> SplitDocument(const std::string& text) {
   if (text.size() > kMaxDocumentTextBytes) {
     return MakeDocumentError(fmt::format("its text has {} bytes, and the limit is {}", text.size(),
@@ -89,7 +103,7 @@ Result<DocumentText> ExtractDocument(const std::filesystem::path& path, std::str
     return MakeDocumentError(
         fmt::format("it is damaged: its content is not that of a {} file", extension));
   CODEDLM_ASSIGN_OR_RETURN(const std::string text, DecodeTextFile(bytes, encoding));
-  CODEDLM_ASSIGN_OR_RETURN(DocumentText document, SplitDocument(text));
+  CODEDLM_ASSIGN_OR_RETURN(DocumentText document, SplitDocument(RemoveColorCodes(text)));
   if ((extension == ".csv" || extension == ".tsv") && document.pages.size() == 1) {
     document.pages = SplitTable(document.pages[0]);
     document.has_page_numbers = false;

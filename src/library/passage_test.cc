@@ -73,6 +73,15 @@ TEST(SplitTableTest, SecondHeaderWithoutAnEmptyRowFollowsTheFirst) {
               HasSubstr(fmt::format("{}No. ", kDoseHeader)));
 }
 
+TEST(SplitTableTest, RowUnderEmptyCellsKeepsTheRowsThatNameItsGroup) {
+  const std::string rows = RepeatText(",,Oil,1\n", 150);
+  const std::string text = "Crop,Stage,Product,Dose\nRice,Sowing,Urea,5\n" + rows +
+                           "Maize,Sowing,Urea,7\n,Tasseling,Lime,2\n" + rows + ",,Lastcide,3\n";
+  EXPECT_THAT(
+      FindPassage(SplitTable(text), "Lastcide"),
+      ::testing::StartsWith("Crop,Stage,Product,Dose\nMaize,Sowing,Urea,7\n,Tasseling,Lime,2\n,,"));
+}
+
 TEST(SplitTableTest, LongRowBecomesLabeledCells) {
   const std::string note = RepeatText("Spray in dry weather. ", 60) + "Never during flowering.";
   const auto passages = SplitTable(fmt::format("Product,Note,Dose (g/ha)\nCopper,{},250\n", note));
@@ -204,6 +213,14 @@ TEST(SplitPageTest, RandomTablesKeepEveryWordInBoundedPassages) {
       for (const std::string& word : words) ASSERT_THAT(joined, HasSubstr(word)) << round;
     }
   }
+}
+
+TEST(ReadDocumentTest, RemovesTheColorCodesOfATerminal) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "log.txt";
+  std::ofstream(path) << "The dose of the northern plot is \x1b[1;31m5\x1b[0m kg [3m]";
+  EXPECT_THAT(ReadDocument(path, "")->pages,
+              ElementsAre("The dose of the northern plot is 5 kg [3m]"));
 }
 
 TEST(ReadDocumentTest, RefusesTextThatMixesTwoEncodings) {

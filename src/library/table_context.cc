@@ -100,6 +100,10 @@ bool MayHaveUnits(const TableRow& row, std::span<const TableRow> next_rows) {
                              has_values);
 }
 
+size_t CountLeadingEmptyCells(const TableRow& row) {
+  return std::ranges::find_if_not(row.cells, &std::string::empty) - row.cells.begin();
+}
+
 // Such a line only separates a header from its rows.
 bool IsRuleLine(const TableRow& row) {
   return row.text.find_first_not_of(" \t-=_+|:") == std::string::npos;
@@ -159,6 +163,7 @@ void TableContext::StartTable(const TableRow& row) {
   titles_ = recent_lines_;
   header_ = {&row};
   inner_headers_.clear();
+  group_rows_.clear();
   column_count_ = 0;
   is_in_header_ = true;
 }
@@ -186,6 +191,12 @@ void TableContext::AddBodyRow(const TableRow& row) {
     inner_headers_.push_back(&row);
   while (inner_headers_.size() > kMaxInnerHeaderCount + recent_lines_.size())
     inner_headers_.erase(inner_headers_.begin());
+  const bool is_inner_header = !inner_headers_.empty() && inner_headers_.back() == &row;
+  std::erase_if(group_rows_, [&](const TableRow* other) {
+    return is_inner_header || !recent_lines_.empty() ||
+           CountLeadingEmptyCells(*other) >= CountLeadingEmptyCells(row);
+  });
+  if (!is_inner_header) group_rows_.push_back(&row);
 }
 
 std::vector<const TableRow*> TableContext::ListRows(const TableRow& row,
@@ -197,6 +208,8 @@ std::vector<const TableRow*> TableContext::ListRows(const TableRow& row,
       if (other != &row && (includes_titles || other->cells.size() > 1)) rows.push_back(other);
     }
   }
+  if (includes_titles && !group_rows_.empty())
+    rows.insert(rows.end(), group_rows_.begin(), group_rows_.end() - 1);
   return rows;
 }
 

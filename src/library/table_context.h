@@ -19,7 +19,8 @@ struct TableRow {
 };
 
 // Follows the rows of a document, and knows which of them a passage must repeat before the next
-// one: the title and header of its own table, and the latest subheading.
+// one: the title and header of its own table, the latest subheading, and the rows that name its
+// group.
 class TableContext {
  public:
   // The context keeps a pointer to `row`, which `next_rows` follow in the document.
@@ -40,6 +41,8 @@ class TableContext {
   std::vector<const TableRow*> header_;
   // Rows within the body that may be a subheading, or the header of the rows after them.
   std::vector<const TableRow*> inner_headers_;
+  // The last row of the body, after the rows that have text above its leading empty cells.
+  std::vector<const TableRow*> group_rows_;
   std::vector<const TableRow*> recent_lines_;  // Those of one cell since the last row of several.
   const TableRow* previous_row_ = nullptr;     // Of several cells.
   size_t recent_line_bytes_ = 0;  // Also of the lines that `recent_lines_` has dropped.

@@ -1,0 +1,8 @@
+# Rows under an empty group cell lost their group in later passages
+
+- **Found by.** An independent tester of clients and documents (a model), as a lead.
+- **How it showed.** A CSV file named each crop once. A later passage had `,,Oil,1` without a crop.
+- **Cause.** A passage repeated only titles, headers and subheadings.
+- **Fix.** It also repeats the rows that have text above its first row's leading empty cells.
+- **Limits.** Like titles, those rows are left out if they do not fit.
+- **Test.** `SplitTableTest.RowUnderEmptyCellsKeepsTheRowsThatNameItsGroup`.
