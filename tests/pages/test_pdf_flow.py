@@ -108,3 +108,26 @@ def test_narrow_justified_prose_has_no_cells(read_pdf):
     )
     [lines] = read_pdf(f"<p style='width:190px;text-align:justify'>{prose * 5}")
     assert " ".join(lines) == (prose * 5).strip()
+
+
+def test_centered_heading_reaches_each_of_its_columns(read_pdf):
+    body = "<tr><td>Crop<td>Minimum dose<td>Max<td>Days<tr><td>Rice<td>120<td>140<td>7"
+    for cells, expected in (
+        ("<td><td colspan=2 align=center>N<td>Wait", "| N | N | Wait"),
+        ("<td><td align=center>N<td><td>Wait", "| N | | Wait"),
+    ):
+        [lines] = read_pdf(f"<table cellpadding=6><tr>{cells}{body}</table>")
+        assert lines[0] == expected
+
+
+def test_red_first_and_last_rows_keep_their_color(read_pdf):
+    rows = "<tr><td>Oil<td>Leaves<tr><td>Soap<td>Stems<tr style=color:red><td>Tar<td>Roots"
+    first_row = "<table border cellspacing=0><tr style='{}'><td>Lead<td>Seeds"
+    for style, expected in (("color:red", "[in red: Lead]"), ("background:pink", "Lead")):
+        [lines] = read_pdf(first_row.format(style) + rows)
+        assert [line.split(" | ")[0] for line in lines] == [
+            expected,
+            "Oil",
+            "Soap",
+            "[in red: Tar]",
+        ]

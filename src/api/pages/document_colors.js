@@ -135,8 +135,10 @@ function selectCellColors(rows, key, legendHues) {
     isInHeader &&= isHeader(texts) && (isColored ? continuesHeader : index === 0 && !colors.some(Boolean));
     const isUniform = colors[0] && colors.every((color, column) => color === colors[0] || (key === "textColor" && !texts[column]));
     const isSubheading = texts.every((text) => !text || text === texts[0]);
-    const isTotal = index === rows.length - 1 && !hasLegend(colors[0]) && themeHues.has(getHue(colors[0])) && entries.slice(1, -1).every((other) => other.colors.at(-1) !== colors[0]);
-    return isInHeader || (isUniform && (isSubheading || isTotal));
+    const isTotal = index === rows.length - 1 && !hasLegend(colors[0]) && colors[0] !== "red" && themeHues.has(getHue(colors[0])) && entries.slice(1, -1).every((other) => other.colors.at(-1) !== colors[0]);
+    // A table may lack a header. Red text that a legend names, or that a later row shares, is a warning.
+    const isWarning = key === "textColor" && colors[0] === "red" && (hasLegend("red") || entries.slice(2).some((other) => String(other.colors) === String(colors)));
+    return (isInHeader && !isWarning) || (isUniform && (isSubheading || isTotal));
   });
   const body = entries.map((entry, index) => ({...entry, followsBodyRow: index > 0 && !isHeading[index - 1]})).filter((_, index) => !isHeading[index]);
   // A first column in one color has the headings of the rows. A form has more such columns, between those of its values.

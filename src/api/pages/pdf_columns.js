@@ -115,9 +115,25 @@ function findColumns(rows) {
   return matchedColumns || columns.filter((column, index) => !isDoubtful(column, index));
 }
 
+// A short heading over several columns overlaps only some of them, or none. Returns the indexes of the `columns` on which
+// `heading` is centered, or none if that is uncertain. `headings` are the cells of its row.
+function locateUpperHeading(heading, headings, columns) {
+  const overlapped = listOverlapping(heading, columns);
+  const isFree = (column) => column && column !== columns[0] && listOverlapping(column, headings).every((other) => other === heading);
+  const [first, last] = [columns.findIndex(({right}) => right > heading.left), columns.findLastIndex(({left}) => left < heading.right)];
+  const tolerance = MAX_ALIGNMENT_ERROR * heading.fragments[0].size;
+  const isCentered = (span) => Math.abs(span[0].left + span.at(-1).right - heading.left - heading.right) < 2 * tolerance;
+  const isAtEdge = ["left", "right"].some((side) => overlapped.some((column) => Math.abs(column[side] - heading[side]) < tolerance));
+  const isOwnSpan = overlapped.length > 0 && (isAtEdge || isCentered(overlapped) || ![columns[first - 1], columns[last + 1]].some(isFree));
+  const spans = isOwnSpan ? [overlapped] : [...columns.keys()].flatMap((start) => columns.slice(start + 1).map((_, index) => columns.slice(start, start + index + 2)));
+  const matches = spans.filter((span) => isOwnSpan || (span.every(isFree) && isCentered(span)));
+  return matches.length === 1 ? matches[0].map((column) => columns.indexOf(column)) : [];
+}
+
 // Returns the column of each cell, or null if one is uncertain. A heading may span columns that have `lowerHeadings`.
 function locateCells({cells}, columns, lowerHeadings) {
-  const indexes = cells.map((cell) => listOverlapping(cell, columns).map((column) => columns.indexOf(column)));
+  const locateCell = (cell) => listOverlapping(cell, columns).map((column) => columns.indexOf(column));
+  const indexes = cells.map((cell) => (lowerHeadings.length > 0 ? locateUpperHeading(cell, cells, columns) : locateCell(cell)));
   const isDistinct = new Set(indexes.flat()).size === indexes.flat().length;
   const hasLowerHeading = (index) => listOverlapping(columns[index], lowerHeadings).length > 0;
   return isDistinct && indexes.every((span) => span.length === 1 || (span.length > 1 && span.every(hasLowerHeading))) ? indexes : null;
