@@ -429,9 +429,11 @@ TEST_F(ApiHandlerTest, ExcludedLiarsNeedNotConfirmTheStore) {
   };
   ApiHandler handler(loop_, worker_, log_, options);
   ON_CALL(log_, FindApiKey).WillByDefault(Return(coordinator::ApiKeyRecord{.user = "u"}));
-  for (const bool is_excluded : {false, true}) {
+  for (const auto& [is_excluded, is_on_probation] :
+       {std::pair(false, false), {true, false}, {true, true}}) {
     coordinator::StationStatus status;
-    status.slots.emplace_back().is_excluded = is_excluded;
+    status.slots.emplace_back().is_excluded = is_excluded && !is_on_probation;
+    status.slots[0].is_on_probation = is_on_probation;
     ON_CALL(log_, GetStationStatus).WillByDefault(Return(status));
     bool is_admitted = !is_excluded;
     handler.CheckHeaders({.path = "/v1/requests", .headers = {{"x-api-key", GenerateUserKey()}}},

@@ -145,18 +145,24 @@ std::string GetCoordinatorUrl(const station::CoordinatorConfig& config, uint32_t
 }
 
 // A station that has re-encoded or has excluded its liars answers with fewer devices. A liar can
-// hide its record, so its answer must not count once it has lowered that number.
+// hide its record, so its answer must not count once it has lowered that number. A device on
+// probation may do either.
 Status CheckStoreConfirmation(const ApiOptions& options, const coordinator::StationStatus& status) {
   const station::CoordinatorConfig& config = options.config;
+  const auto check_without = [&](coding::SlotMask slots) {
+    return options.check_store_witnesses(
+        status.maintenance.GetDataShardCount(config.device_count, config.data_shard_count) +
+            config.max_faulty_count - std::min(config.max_faulty_count, coding::CountSlots(slots)),
+        slots);
+  };
   coding::SlotMask excluded_slots = 0;
+  coding::SlotMask probation_slots = 0;
   for (uint32_t slot = 0; slot < status.slots.size(); ++slot) {
     if (status.slots[slot].is_excluded) excluded_slots |= coding::MakeSlotMask(slot);
+    if (status.slots[slot].is_on_probation) probation_slots |= coding::MakeSlotMask(slot);
   }
-  const uint32_t excluded_count = coding::CountSlots(excluded_slots);
-  return options.check_store_witnesses(
-      status.maintenance.GetDataShardCount(config.device_count, config.data_shard_count) +
-          config.max_faulty_count - std::min(config.max_faulty_count, excluded_count),
-      excluded_slots);
+  const Status confirmation = check_without(excluded_slots);
+  return confirmation.IsOk() ? confirmation : check_without(excluded_slots | probation_slots);
 }
 
 coordinator::StationHealth AssessHealth(const ApiOptions& options,

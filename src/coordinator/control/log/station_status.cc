@@ -13,6 +13,14 @@ bool IsShorter(std::optional<Duration> time, std::optional<Duration> other_time)
   return time.value_or(Duration::max()) < other_time.value_or(Duration::max());
 }
 
+// A coordinator without the store may have missed a change of the model or the code.
+bool IsOutdated(const CoordinatorView& view, std::span<const CoordinatorView> views) {
+  const auto has_store = [](const CoordinatorView& other) {
+    return other.IsAlive() && other.report.state != CoordinatorState::kRecovering;
+  };
+  return !has_store(view) && std::ranges::any_of(views, has_store);
+}
+
 // A device is rebuilding if any coordinator says so, and otherwise ready if any can use it. It is
 // excluded only once the exclusion is committed.
 DeviceState MergeDeviceStates(uint32_t slot, const SlotRecord& record,
@@ -20,7 +28,7 @@ DeviceState MergeDeviceStates(uint32_t slot, const SlotRecord& record,
   const auto is_reported = [&](DeviceState state) {
     return std::ranges::any_of(views, [&](const CoordinatorView& view) {
       const std::vector<DeviceReport>& reports = view.report.generator.devices;
-      return slot < reports.size() && reports[slot].state == state;
+      return slot < reports.size() && reports[slot].state == state && !IsOutdated(view, views);
     });
   };
   if (record.is_on_probation && is_reported(DeviceState::kProbation))
@@ -37,8 +45,10 @@ DeviceReport MergeDeviceReports(uint32_t slot, const SlotRecord& record,
     if (slot >= view.report.generator.devices.size()) continue;
     const DeviceReport& report = view.report.generator.devices[slot];
     merged.tested_generation = std::max(merged.tested_generation, report.tested_generation);
-    merged.loaded_shard_count = std::max(merged.loaded_shard_count, report.loaded_shard_count);
-    merged.missing_block_count += report.missing_block_count;
+    if (!IsOutdated(view, views)) {
+      merged.loaded_shard_count = std::max(merged.loaded_shard_count, report.loaded_shard_count);
+      merged.missing_block_count += report.missing_block_count;
+    }
     merged.round_latency = std::max(merged.round_latency, report.round_latency);
     if (IsShorter(report.round_trip, merged.round_trip)) merged.round_trip = report.round_trip;
     if (IsShorter(report.silence_time, merged.silence_time)) {
@@ -152,7 +162,8 @@ StationStatus BuildStationStatus(const RequestLogOptions& options, const Station
     const uint32_t failure_count =
         CountSelfCheckFailures(options, state, status.coordinators.size());
     status.coordinators.emplace_back(view.report).self_check_failure_count = failure_count;
-    status.shard_count = std::max(status.shard_count, view.report.generator.shard_count);
+    if (!IsOutdated(view, views))
+      status.shard_count = std::max(status.shard_count, view.report.generator.shard_count);
     if (!view.report.is_quarantined && (view.IsReady() || view.IsImpaired() || view.IsDelegating()))
       status.pause_reason.clear();
   }
