@@ -5,6 +5,7 @@
 - **Cause.** An attempt was abandoned after a fixed 10 s, and the next one started the same work again. Cache rounds had the same timeout, after which their blocks counted as lost.
 - **Fix.** The timeout is twice the delay of the slowest reply to any attempt at the round, or to the last accepted weight round, between 10 and 120 s. At most the first slow round loses attempts.
   A cache round is never repeated, but always follows a weight round. After a rejected result, more than f devices must be slow, so that liars cannot postpone the next attempt.
+- **Measured.** On 14 boards whose devices had links of 0.2 Mbit/s, with a feed-forward size of 32,768, 0.5.0 refused a prompt of 16 tokens after 120 s. It now completes in 44 s, and equals the reference.
 - **Wrong guess.** The first version doubled the timeout after each attempt. The simulator refuted it with seed 4000000145: nine devices withheld their shares for 25 s, and a request was refused 12 s after they had healed, because the next attempt was not yet due.
 - **What remains.** A device drops the work of an abandoned attempt, so one that answers pings but needs over 10 s for its first tile never replies.
   The station also reports a pause while a round is over 3 s old, and the refusal timeout still applies to each token.
