@@ -48,6 +48,8 @@ entry describes the code of its time. [The manual](../docs/README.md) describes 
 - [staying-merged](staying-merged.md): the product in virtual time, why owners fell out of their merge, and the gain of each part alone and together
 - [where-the-time-goes](where-the-time-goes.md): the full main job beside its limit, by phase, with the causes of the tail
 - [main-job-on-14-boards](main-job-on-14-boards.md): the same table for 14 boards, before and after the load reports, tails, pacing and kernels
+- [limits-on-14-machines](limits-on-14-machines.md): power losses, long contexts and a re-encoding on 14 machines of 4 GiB
+- [scaled-limits](scaled-limits.md): a full device cache, a lower k, 39 sessions, audits and slow cards, on one machine
 - [load-reports](load-reports.md): tiles follow the devices' latest speeds, why merges were incomplete, and the spare tiles that lost
 - [prompts-beside-answers](prompts-beside-answers.md): the rooflines of a prompt, why riding lost to bulk passes with slices, and follow-ups
 - [shared-prefix-tails](shared-prefix-tails.md): the last partial block of a shared prefix, which every question computed again

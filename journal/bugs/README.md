@@ -100,8 +100,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 
 ## Crashes were inferred from restarts
 
-- [unrelated-crashes-refuse-request](unrelated-crashes-refuse-request.md): Crashes of several coordinators with another cause refuse a request
-- [damaged-code-refuses-request](damaged-code-refuses-request.md): Crashes of damaged code were counted against the running requests
+- [unrelated-crashes-refuse-request](unrelated-crashes-refuse-request.md): Crashes with another cause refuse a request
+- [damaged-code-refuses-request](damaged-code-refuses-request.md): Crashes of damaged code refuse a request
 - [coordinator-kills-refuse-request](coordinator-kills-refuse-request.md): Nine kills of one coordinator at a time refused a request that had caused none of them.
 - [fatal-request-never-refused](fatal-request-never-refused.md): A request that crashed every owner was never refused while one coordinator restarted in a loop.
 - [fatal-requests-lower-each-other](fatal-requests-lower-each-other.md): Several requests that crashed their owners lowered each other's counts, and took up to 23 crashes each.
@@ -117,7 +117,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 
 - [answers-fill-recent-bytes](answers-fill-recent-bytes.md): One user's admitted answers grew beyond the 48 MiB limit, and every other user got 429.
 - [batch-evicts-unread-answer](batch-evicts-unread-answer.md): One user's batch deleted another user's unread answer, and its id then named a different answer.
-- [timeout-counts-as-delivery](timeout-counts-as-delivery.md): The server's own timeout counted as the delivery of an answer that was never read
+- [timeout-counts-as-delivery](timeout-counts-as-delivery.md): The server's own timeout counted as a delivery
 - [dead-link-counts-as-delivery](dead-link-counts-as-delivery.md): An answer of which the client had received no token counted as delivered, and a batch deleted it.
 - [one-user-fills-store-quota](one-user-fills-store-quota.md): One user's large requests filled the store's database, and every other user got 429.
 - [quota-evicts-newest-answer](quota-evicts-newest-answer.md): The station's newest answer was deleted after 60 s, because it alone exceeded its user's quota.
@@ -126,6 +126,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [half-close-counts-as-delivery](half-close-counts-as-delivery.md): A client that closed its sending side before the response counted as having read it
 - [proxy-exit-loses-delivery](proxy-exit-loses-delivery.md): An answer stayed unread if the proxy was stopped just after its client had read it
 - [batch-leaves-unread-requests](batch-leaves-unread-requests.md): Batches left unread requests, which counted against their user for a day
+- [administrator-marks-answer-as-read](administrator-marks-answer-as-read.md): The administrator's cancellation marked a user's finished answer as read
 
 ## Administrative writes were unconditional
 
@@ -178,6 +179,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [sync-confirms-stale-station](sync-confirms-stale-station.md): `cooperative sync` confirmed a station that lacked a revocation which the command had just fetched
 - [undone-removal-cannot-finish](undone-removal-cannot-finish.md): An update that undid the interrupted removal of a coordinator could not finish
 - [unlisted-station-misses-revocations](unlisted-station-misses-revocations.md): `cooperative sync` succeeded while a station that had lost its name accepted revoked keys
+- [member-list-alters-names](member-list-alters-names.md): `key import` took a part of a name, or a row's number, without a question
 
 ## Store recovery permitted forks and stale disks, and then detected them
 
@@ -296,7 +298,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [approval-certifies-other-host](approval-certifies-other-host.md): `board approve --coordinator` certified a host that the station does not use
 - [approval-from-backup-reverts-addresses](approval-from-backup-reverts-addresses.md): `board approve` from a backup restored former addresses
 - [approval-shares-generation-with-replace](approval-shares-generation-with-replace.md): An approval did not revoke a certificate that `codedlm replace` had just issued for that slot
-- [concurrent-key-changes-lose-key](concurrent-key-changes-lose-key.md): Two key changes in one directory lost the new key, and one of them reported success
+- [concurrent-key-changes-lose-key](concurrent-key-changes-lose-key.md): Two key changes in one directory lost the new key
 - [directory-ahead-keeps-replaced-key](directory-ahead-keeps-replaced-key.md): `station update` refused a key that was later than the store's
 - [drained-station-blocks-update](drained-station-blocks-update.md): A rolling `station update` failed on a drained station if a client waited
 - [edit-removes-liar-tolerance](edit-removes-liar-tolerance.md): An edit of `station.toml` set f = 0 without a message
@@ -410,7 +412,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [continue-breaks-character](continue-breaks-character.md): Continue corrupted a character that the token limit had cut
 - [continue-splits-number](continue-splits-number.md): A continued message lost its last space in the prompt, so the client showed a split number
 - [cut-row-shifts-table-columns](cut-row-shifts-table-columns.md): A short table row was shifted if only some rows had a leading pipe
-- [dark-peer-with-other-model-listed](dark-peer-with-other-model-listed.md): A peer with another model was listed for clients while it was unreachable
+- [dark-peer-with-other-model-listed](dark-peer-with-other-model-listed.md): A peer with another model was listed for clients while it was unreachable.
 - [delegating-station-keeps-stale-streams](delegating-station-keeps-stale-streams.md): A station that answers through a peer keeps the streams of a stale replica
 - [empty-option-takes-question-word](empty-option-takes-question-word.md): `ask --system=` took the question's first word as its value
 - [environment-overrides-directory](environment-overrides-directory.md): A variable sent a command to another station than its `--directory`
@@ -430,7 +432,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [proxy-retries-without-end](proxy-retries-without-end.md): The proxy and `ask` never gave up after a power strip failed
 - [proxy-retry-time-includes-service](proxy-retry-time-includes-service.md): The proxy counted a call's time in service as retry time
 - [proxy-skips-retry-for-token-counts](proxy-skips-retry-for-token-counts.md): The proxy did not retry token counts and the list of models
-- [proxy-stays-at-peer](proxy-stays-at-peer.md): The proxy kept sending questions to a peer after its own station had returned
+- [proxy-stays-at-peer](proxy-stays-at-peer.md): The proxy kept sending questions to a peer after its own station had returned.
 - [proxy-stuck-on-expired-certificate](proxy-stuck-on-expired-certificate.md): One expired certificate stopped the proxy and the commands
 - [proxy-thread-exception-ends-process](proxy-thread-exception-ends-process.md): The proxy exited when a call could not get a thread or memory
 - [proxy-trace-crash](proxy-trace-crash.md): One TRACE request ended the proxy
@@ -439,9 +441,9 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [proxy-waits-on-dead-connection](proxy-waits-on-dead-connection.md): The proxy waited for ever on a connection that had died silently
 - [renewal-fails-during-election](renewal-fails-during-election.md): `cooperative renew` failed when a coordinator lacked the store for a moment
 - [replay-rounds-seed](replay-rounds-seed.md): The manual's replay command gave other tokens for a large seed
-- [restarted-peer-refuses-continuation](restarted-peer-refuses-continuation.md): A restarted peer refused a valid continuation
+- [restarted-peer-refuses-continuation](restarted-peer-refuses-continuation.md): A restarted peer refuses a valid continuation
 - [retry-timeout-ignored](retry-timeout-ignored.md): The proxy and `ask` retried for ever when each 503 was slow
-- [revoked-key-freezes-peer-list](revoked-key-freezes-peer-list.md): A client whose key was revoked kept its list of peers for ever
+- [revoked-key-freezes-peer-list](revoked-key-freezes-peer-list.md): A client whose key was revoked kept its list of peers for ever.
 - [stale-tab-overwrites-answer](stale-tab-overwrites-answer.md): A frozen tab overwrote a finished answer with its first characters
 - [stop-during-outage-sends-no-cancel](stop-during-outage-sends-no-cancel.md): Stop during an outage never cancelled the request
 - [streamed-response-lacks-format](streamed-response-lacks-format.md): LangChain could not parse a streamed Response
@@ -455,6 +457,9 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [peer-without-library-drops-passages](peer-without-library-drops-passages.md): `ask` took a peer without a library for a search without results
 - [proxy-cancels-former-copy](proxy-cancels-former-copy.md): The proxy cancelled a peer's copy of a request whose stream had returned home
 - [deleted-file-breaks-paging](deleted-file-breaks-paging.md): A deleted file broke the paging of its list, and a repeated deletion
+- [home-copy-ends-continued-stream](home-copy-ends-continued-stream.md): The home station's shorter copy ended a stream that a peer had continued
+- [restarted-coordinator-lists-no-peers](restarted-coordinator-lists-no-peers.md): A restarted or replaced coordinator listed no peers
+- [short-table-row-fills-first-columns](short-table-row-fills-first-columns.md): A table's row with too few cells filled the first columns
 
 ## Memory damage and evidence
 
@@ -470,6 +475,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [restarted-job-reads-damaged-prompt](restarted-job-reads-damaged-prompt.md): A job that restarted after an outage read its prompt from unverified memory
 - [share-bit-flip-excludes-honest-device](share-bit-flip-excludes-honest-device.md): One flipped bit in a received share got an honest device excluded
 - [stalls-hide-memory-damage](stalls-hide-memory-damage.md): A lack of CPU time hid a coordinator's memory damage, and failed three tests
+- [evidence-omits-large-layers](evidence-omits-large-layers.md): Evidence omitted the blocks of a layer above 32 MiB
+- [restripped-library-stops-coordinators](restripped-library-stops-coordinators.md): A library that was stripped again stopped every coordinator
 
 ## Compilers
 
@@ -481,13 +488,13 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [broken-link-fills-devices](broken-link-fills-devices.md): A broken link between two coordinators made them reserve more memory than the devices have
 - [closed-connection-moves-live-owner](closed-connection-moves-live-owner.md): The assigner's own broken link moves a live owner's answers
 - [commit-budget-delays-last-token](commit-budget-delays-last-token.md): An exhausted commit budget delayed an answer's last token by seconds.
-- [disk-wait-hides-broken-link](disk-wait-hides-broken-link.md): A new owner that had just lost its devices waited for their disks, and was not demoted
-- [fast-answer-outruns-standby](fast-answer-outruns-standby.md): A fast answer replaces its standby's open block before its owner notices that commits are delayed
+- [disk-wait-hides-broken-link](disk-wait-hides-broken-link.md): A wait for disks hides the broken link of a new owner
+- [fast-answer-outruns-standby](fast-answer-outruns-standby.md): A fast answer replaces its standby's open block before commits count as delayed
 - [full-cache-pauses-healthy-station](full-cache-pauses-healthy-station.md): A station without any fault paused once its cache was full
 - [headers-fill-body-quota](headers-fill-body-quota.md): Uploads that had sent only headers used up the quota of bodies
-- [hold-time-leaves-one-owner](hold-time-leaves-one-owner.md): A recovered coordinator stayed demoted while a second one failed, which halved the throughput
+- [hold-time-leaves-one-owner](hold-time-leaves-one-owner.md): A long hold time leaves a single owner
 - [hosted-batch-blocks-local-user](hosted-batch-blocks-local-user.md): Another station's batch kept a station's own user waiting for memory
-- [idle-owner-hides-pause](idle-owner-hides-pause.md): Stalled requests moved from owner to owner, and the station reported no pause
+- [idle-owner-hides-pause](idle-owner-hides-pause.md): An idle owner hid the station's pause
 - [impaired-coordinator-hosts-jobs](impaired-coordinator-hosts-jobs.md): An impaired coordinator lost its own requests, and then took those of other stations
 - [interrupted-key-change-locks-out](interrupted-key-change-locks-out.md): An interrupted `station update --new-api-key` could not be repeated, and discarded a key that a coordinator used
 - [isolated-background-request-blocks-questions](isolated-background-request-blocks-questions.md): An isolated background request blocks isolated questions
@@ -496,9 +503,9 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [late-answers-starve-prompts](late-answers-starve-prompts.md): Late answers paused all prompts until they were refused
 - [link-reset-cancels-connected-client](link-reset-cancels-connected-client.md): A connection reset right after a pause cancelled the call of a connected client.
 - [long-pass-is-refused](long-pass-is-refused.md): A prompt was refused although its rounds kept finishing, because one pass took longer than the timeout.
-- [lower-k-acknowledges-long-request](lower-k-acknowledges-long-request.md): At a lower k, the station acknowledged requests that its cache could not hold, and then refused them
-- [move-past-standby-recomputes](move-past-standby-recomputes.md): An answer whose owner and standby are demoted together recomputes its open block
-- [move-precedes-standby-state](move-precedes-standby-state.md): An answer returned to a coordinator with a slow port before its state had arrived there, and waited up to 23 s
+- [lower-k-acknowledges-long-request](lower-k-acknowledges-long-request.md): At a lower k, the station acknowledged requests that its cache could not hold, and then refused them.
+- [move-past-standby-recomputes](move-past-standby-recomputes.md): A move past the standby recomputes the open block
+- [move-precedes-standby-state](move-precedes-standby-state.md): An answer returned to a slow port before its state had arrived
 - [moves-cancel-cache-round-timeout](moves-cancel-cache-round-timeout.md): A request whose cache needed a withholding device moved between owners, and could be refused within the fault budget.
 - [partitioned-owner-pins-devices](partitioned-owner-pins-devices.md): An owner that was cut off from the other coordinators kept its blocks pinned, and the others paused and refused requests.
 - [past-lag-refuses-clients](past-lag-refuses-clients.md): A past lag of the replica refuses clients
@@ -509,13 +516,13 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [peer-holds-job](peer-holds-job.md): A peer station with full memory accepted jobs, and computed nothing for them
 - [peer-identifies-user](peer-identifies-user.md): A peer station could tell which user had sent a delegated prompt
 - [power-cuts-reset-recomputation-limit](power-cuts-reset-recomputation-limit.md): Repeated power cuts kept a request running that never passed its furthest position.
-- [quarantine-hides-pause](quarantine-hides-pause.md): A station with a coordinator in quarantine reported no pause
+- [quarantine-hides-pause](quarantine-hides-pause.md): A quarantine hides the station's pause
 - [queue-limit-ignores-memory](queue-limit-ignores-memory.md): The queue grew far beyond `max_queued_requests` when memory limited the running requests.
 - [ready-peer-hides-paused-owner](ready-peer-hides-paused-owner.md): A coordinator without devices reported `ready` because a peer station was ready, and got requests that it could not run
-- [recomputations-hide-pause](recomputations-hide-pause.md): An answer recomputed its cache until its refusal, and the station reported no pause
-- [repair-waits-for-withheld-share](repair-waits-for-withheld-share.md): A repair waited for a withheld share until its request was refused
-- [residency-wait-never-ends](residency-wait-never-ends.md): A prompt waited forever for cached blocks that evicted each other
-- [returning-devices-start-reencoding](returning-devices-start-reencoding.md): Devices that returned one by one after a long outage started a re-encoding
+- [recomputations-hide-pause](recomputations-hide-pause.md): Repeated recomputations hide the station's pause
+- [repair-waits-for-withheld-share](repair-waits-for-withheld-share.md): A repair waits for a withheld share until its request is refused
+- [residency-wait-never-ends](residency-wait-never-ends.md): A prompt waited forever for blocks that evicted each other
+- [returning-devices-start-reencoding](returning-devices-start-reencoding.md): Devices that returned one by one after a long outage started a re-encoding.
 - [slow-devices-delay-token](slow-devices-delay-token.md): Two slow devices and a liar delayed one token beyond the simulator's limit
 - [slow-devices-prolong-demotion](slow-devices-prolong-demotion.md): Devices that are slow for all coordinators prolong a demotion
 - [slow-link-shard-download-collapses](slow-link-shard-download-collapses.md): Over a slow link, a device discarded nearly all shard fragments that it received
@@ -528,7 +535,12 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [tie-blocks-reencoding](tie-blocks-reencoding.md): A coordinator without the store blocked a re-encoding
 - [liar-discards-restored-blocks](liar-discards-restored-blocks.md): One liar among the first devices to load their shares discarded the whole disk cache of a session
 - [restarting-device-starves-repair](restarting-device-starves-repair.md): A device that kept restarting starved the repair of another
-- [slow-round-never-ends](slow-round-never-ends.md): A weight round that needs over 10 s never ends
+- [slow-round-never-ends](slow-round-never-ends.md): A round that needed over 10 s never ended
+- [large-job-drops-peer](large-job-drops-peer.md): One large job on a slow link made the host return all of its station's jobs
+- [late-watch-closes-streams](late-watch-closes-streams.md): A late watch closes the streams of a healthy store member
+- [obsolete-shards-are-read-whole](obsolete-shards-are-read-whole.md): A device read all its obsolete shards before a re-encoding
+- [own-shares-demote-owner](own-shares-demote-owner.md): An owner's own cache shares demoted it on a slow link
+- [paused-station-leaves-job-at-busy-peer](paused-station-leaves-job-at-busy-peer.md): A paused station never moved a job between peers
 
 ## Authority was checked once, against a stale copy
 
@@ -552,7 +564,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 ## Members of requests and checkpoints were ignored
 
 - [adapter-end-token-overridden](adapter-end-token-overridden.md): A base model's leftover file overrode an adapter's end token
-- [adapter-merged-into-any-base](adapter-merged-into-any-base.md): An adapter is merged into another base, or twice
+- [adapter-merged-into-any-base](adapter-merged-into-any-base.md): An adapter was merged into another base, or twice
 - [adapter-with-new-tokens-refused](adapter-with-new-tokens-refused.md): An adapter with added tokens and `modules_to_save` was refused
 - [added-token-id-overwrites-vocabulary](added-token-id-overwrites-vocabulary.md): Added tokens overwrote ordinary ones
 - [added-token-text-corrupted](added-token-text-corrupted.md): Added tokens with Latin letters were corrupted
@@ -584,6 +596,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [unset-clock-dates-prompt](unset-clock-dates-prompt.md): A template told the model that the year was 1970
 - [attn-factor-refused](attn-factor-refused.md): DeepSeek-R1-0528-Qwen3-8B was refused for its `attn_factor`
 - [misspelled-keyword-not-validated](misspelled-keyword-not-validated.md): A misspelled schema keyword was not validated
+- [metaspace-first-piece-differs](metaspace-first-piece-differs.md): `Metaspace` with the scheme `first` gave other ids after some steps
 
 ## An answer that awaited its audit was in no list
 
@@ -611,6 +624,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [tokenize-pieces-exhausts-memory](tokenize-pieces-exhausts-memory.md): One call of /tokenize took 800 MB
 - [upgraded-batch-blocks-all-batches](upgraded-batch-blocks-all-batches.md): A batch that 0.5.0 had accepted stopped all batches after an upgrade
 - [upload-churn-refuses-everyone](upload-churn-refuses-everyone.md): One user's uploads and deletions filled the store
+- [read-only-voter-blocks-healthy-voter](read-only-voter-blocks-healthy-voter.md): A voter with a read-only card kept a healthy one out of the store
+- [read-only-voter-leaves-cluster](read-only-voter-leaves-cluster.md): A voter with a read-only card had its intact member removed
 
 ## Changes were confirmed before they were durable
 
@@ -631,6 +646,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [conflicting-revision-serves-removed-dose](conflicting-revision-serves-removed-dose.md): A coordinator with a conflicting library revision served a document whose removal was confirmed
 - [excluded-liars-confirm-restored-backup](excluded-liars-confirm-restored-backup.md): Excluded liars could confirm a restored backup
 - [deleted-disk-cache-counts-as-saved](deleted-disk-cache-counts-as-saved.md): After `disk-cache/` was deleted, blocks in memory were never saved again
+- [upgrade-discards-batch-results](upgrade-discards-batch-results.md): An upgrade replaced a batch's stored answers with errors
 
 ## Cache data and verdicts outlived a faulty coordinator
 
@@ -652,6 +668,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [starting-coordinator-trusts-quarantine](starting-coordinator-trusts-quarantine.md): A starting coordinator took cache data from one in quarantine
 - [tokenizer-has-no-memory-check](tokenizer-has-no-memory-check.md): The tokenizer and the chat template had no memory check
 - [verify-accepts-edited-export](verify-accepts-edited-export.md): `codedlm verify` accepted an export with an edited seed, length or error
+- [faulty-peer-keeps-getting-jobs](faulty-peer-keeps-getting-jobs.md): A peer whose answers failed their audits kept getting jobs
 
 ## Document readers dropped what they did not know
 
@@ -678,13 +695,28 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [pdf-empty-cells-shift-unmarked](pdf-empty-cells-shift-unmarked.md): Values of a PDF table moved to other columns without a mark
 - [pdf-font-text-dropped](pdf-font-text-dropped.md): Text in a font with a predefined CMap was dropped
 - [pdf-footnote-number-joins-value](pdf-footnote-number-joins-value.md): A note's raised mark joined the value after it
-- [pdf-layout-changes-meaning](pdf-layout-changes-meaning.md): Some layouts still change a document's meaning without a mark
+- [pdf-layout-changes-meaning](pdf-layout-changes-meaning.md): Some layouts changed a document's meaning without a mark
 - [pdf-next-page-gets-wrong-header](pdf-next-page-gets-wrong-header.md): A table's next page got headings that no longer applied
 - [pdf-struck-out-text](pdf-struck-out-text.md): Struck-out text and pictures of a PDF had no mark
 - [windows-1252-leaders-refused](windows-1252-leaders-refused.md): The chat page refused a Windows-1252 file with a row of ellipses
 - [document-colors-dropped](document-colors-dropped.md): Colors that carry a meaning were dropped
 - [docx-clipped-text-served](docx-clipped-text-served.md): Text that a DOCX row or text box cuts off arrived without a mark
 - [docx-stored-member-unchecked](docx-stored-member-unchecked.md): A bit flip in an uncompressed DOCX file changed its text
+- [document-red-row-dropped](document-red-row-dropped.md): A red first or last row of a table lost its color
+- [docx-bold-color-dropped](docx-bold-color-dropped.md): A list item in bold red lost its color
+- [docx-cell-lines-lose-pairing](docx-cell-lines-lose-pairing.md): A value beside the first of a DOCX cell's two lines applied to both
+- [library-drops-title-with-unit](library-drops-title-with-unit.md): A table with three title lines lost its crop and its unit
+- [library-keeps-color-codes](library-keeps-color-codes.md): The library kept the digits of a terminal's color codes
+- [library-misses-plurals-and-elements](library-misses-plurals-and-elements.md): The search missed some Portuguese plurals, and the elements Al, Na and Se
+- [library-passage-loses-group](library-passage-loses-group.md): Rows under an empty group cell lost their group in later passages
+- [library-text-rows-become-header](library-text-rows-become-header.md): The first rows of a table of text labeled all later rows
+- [pdf-centered-heading-misses-column](pdf-centered-heading-misses-column.md): A short heading over two columns reached only one
+- [pdf-justified-prose-becomes-table](pdf-justified-prose-becomes-table.md): Justified prose in a narrow column became table rows
+- [pdf-partial-borders-change-rows](pdf-partial-borders-change-rows.md): Tables with partial borders lost rows or columns
+- [pdf-side-by-side-headings-misplaced](pdf-side-by-side-headings-misplaced.md): Short columns and tables side by side lost their headings
+- [pdf-small-graphics-dropped](pdf-small-graphics-dropped.md): Dots, badges, dotted strikes and bitmap symbols lost their meaning
+- [pdf-split-row-loses-header](pdf-split-row-loses-header.md): A row that a page break split left the next page without a header
+- [pdf-tex-formula-changes-value](pdf-tex-formula-changes-value.md): A radical, a displayed fraction and a footnote after 10 changed their values
 
 ## The plan differed from the boards
 
@@ -699,6 +731,12 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [scores-reply-exceeds-frame-limit](scores-reply-exceeds-frame-limit.md): An honest reply of scores exceeded the frame limit
 - [shard-writes-block-witness](shard-writes-block-witness.md): Witness records waited behind all shard writes
 - [small-boards-prevent-reencoding](small-boards-prevent-reencoding.md): Boards too small for their shards prevented a re-encoding
+- [code-without-cache-room](code-without-cache-room.md): A lower k could leave the devices no room for the cache
+- [first-memory-report-refuses-request](first-memory-report-refuses-request.md): A small board's first report refused an acknowledged request
+- [shared-small-board-overcommits-memory](shared-small-board-overcommits-memory.md): Two nodes on a small board planned more memory than it has
+- [probation-blocks-store-confirmation](probation-blocks-store-confirmation.md): Devices on probation kept users out after a power cut
+- [store-stall-switches-all-engines](store-stall-switches-all-engines.md): A short loss of the store during a re-encoding stops every working engine
+- [unloadable-engine-prolongs-reencoding](unloadable-engine-prolongs-reencoding.md): A coordinator that cannot load its engine keeps a re-encoding open
 
 ## Background work held what a question needed
 
@@ -712,6 +750,10 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [paused-background-blocks-questions](paused-background-blocks-questions.md): The blocks of a paused background request got questions refused
 - [repeated-batch-creation-gives-404](repeated-batch-creation-gives-404.md): A repeated batch creation got 404 once its input was deleted
 - [short-question-starves-at-paused-station](short-question-starves-at-paused-station.md): Later requests overtook a short question at a paused station
+- [overdue-audits-slow-answers](overdue-audits-slow-answers.md): After ten busy minutes, overdue audits take four fifths of the throughput
+- [paused-session-paces-answers](paused-session-paces-answers.md): A peer's paused background session paces the answers
+- [returned-background-job-delays-questions](returned-background-job-delays-questions.md): A peer that returned background jobs got no questions for up to 10 minutes
+- [unread-flex-keeps-its-owner](unread-flex-keeps-its-owner.md): An unread flex request does not yield to a background request that is read
 
 ## Commands reported the wrong result, or waited for the wrong thing
 
@@ -729,6 +771,20 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [stuck-node-fails-model-installation](stuck-node-fails-model-installation.md): `model install` waits for a node that cannot take the model
 - [unheard-board-prevents-rollback](unheard-board-prevents-rollback.md): A coordinator that hears no device's board prevents a rollback
 - [health-omits-unconfirmed-store](health-omits-unconfirmed-store.md): Health does not report an unconfirmed store
+- [accept-loss-fails-at-late-voter](accept-loss-fails-at-late-voter.md): `store accept-loss` failed although all voters ran
+- [accept-loss-waits-for-bad-card](accept-loss-waits-for-bad-card.md): With one bad card, `store accept-loss` waited 5 minutes and withheld its advice about keys
+- [brief-store-outage-skips-update-checks](brief-store-outage-skips-update-checks.md): A short outage of the store made an update skip its checks and its drain
+- [cooperative-commands-exhaust-descriptors](cooperative-commands-exhaust-descriptors.md): A large cooperative's commands ran out of file descriptors
+- [drain-leaves-one-auditor](drain-leaves-one-auditor.md): A drain left one auditor in a station that requires audits
+- [enroll-writes-revoked-generation](enroll-writes-revoked-generation.md): `enroll` in a backup wrote a revoked generation
+- [failed-installation-blocks-upgrade](failed-installation-blocks-upgrade.md): One board that could not install the package stopped the upgrade of all later ones
+- [failing-coordinator-rolls-back-updates](failing-coordinator-rolls-back-updates.md): A coordinator that was already exiting rolled back every update
+- [late-dhcp-lease-reverts-trial](late-dhcp-lease-reverts-trial.md): A slow DHCP lease after a power cut rolled back a valid update
+- [model-install-blames-devices](model-install-blames-devices.md): After a model change, one coordinator without the store made every device `rebuilding`
+- [quarantine-blocks-up](quarantine-blocks-up.md): `codedlm up` never reports a station with a quarantine as ready
+- [renewal-ahead-of-clock](renewal-ahead-of-clock.md): A renewal from a clock that is over a day ahead installs certificates that are not yet valid (open)
+- [repeated-update-omits-manual-device](repeated-update-omits-manual-device.md): A repeated update succeeds although a manually installed device lacks the change (open)
+- [rollback-returns-to-former-subnet](rollback-returns-to-former-subnet.md): The rollback of a move without the store cut the station off
 
 ## Tests that were wrong
 
