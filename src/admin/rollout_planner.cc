@@ -8,6 +8,9 @@
 namespace codedlm::admin {
 namespace {
 
+// An overloaded coordinator can miss its heartbeats, and then continue its streams.
+constexpr int kMaxStallSeconds = 10;
+
 std::string FormatRolloutName(StatusNode node) {
   return fmt::format("{}-{}", node.is_coordinator ? "coordinator" : "device", node.id);
 }
@@ -20,6 +23,17 @@ bool IsListed(const Json& status, StatusNode node) {
 bool HasStoreAccess(const Json& status, StatusNode node) {
   return node.is_coordinator && IsListed(status, node) && node.IsInContact(status) &&
          node.GetState(status) != "recovering";
+}
+
+// Returns nullopt unless the board's coordinator is silent, but may still have its clients.
+std::optional<int> FindBriefSilenceSeconds(const Json& status, const RolloutBoard& board) {
+  const StatusNode node = board.nodes[0];
+  if (!node.is_coordinator || board.has_error || !IsListed(status, node) ||
+      node.IsInContact(status))
+    return std::nullopt;
+  const Json& seconds = GetMember(node.GetEntry(status), "last_contact_seconds");
+  if (!seconds.is_number() || seconds >= kMaxStallSeconds) return std::nullopt;
+  return seconds.get<int>();
 }
 
 std::string FindBoardObstacle(const Json& status, const RolloutBoard& board) {
@@ -319,6 +333,10 @@ class RolloutPlanner {
       rollout_.draining_board = board->GetName();
       if (is_own_board) rollout_.draining_answer_count = view_.open_answer_count;
       return DescribeCoordinatorDrain(node);
+    }
+    if (const std::optional<int> seconds = FindBriefSilenceSeconds(status_, *board)) {
+      rollout_.draining_board = board->GetName();
+      return fmt::format("draining {}: it has been silent for {} s", node.GetName(), *seconds);
     }
     ReleaseBoard(*board);
     return DescribePendingBoards();

@@ -166,6 +166,23 @@ TEST(RolloutPlannerTest, OnlyAnIdleCoordinatorReleasesItself) {
   EXPECT_THAT(step.awaited, HasSubstr("7 clients wait"));
 }
 
+TEST(RolloutPlannerTest, BrieflySilentCoordinatorIsNotRestarted) {
+  ModelStation station;
+  station.WriteSpec("second", false);
+  const auto plan_after_silence = [&](double seconds) {
+    RolloutView view = station.MakeView(1);
+    view.status["coordinators"][0].update(
+        {{"state", "unavailable"}, {"last_contact_seconds", seconds}});
+    return PlanRollout(station.record, view);
+  };
+  const RolloutStep step = plan_after_silence(1.2);
+  EXPECT_EQ(step.record.rollout.draining_board, "coordinator-0");
+  EXPECT_THAT(step.record.rollout.released_boards, ::testing::IsEmpty());
+  EXPECT_NE(plan_after_silence(2.2).awaited, step.awaited) << "the wait must count as progress";
+  EXPECT_THAT(plan_after_silence(20).record.rollout.released_boards,
+              ::testing::ElementsAre("coordinator-0"));
+}
+
 TEST(RolloutPlannerTest, StationWithoutASpareDeviceKeepsItsDevicesAndRollsBackAtTheTimeout) {
   ModelStation station;
   station.boards.back().is_on = false;
