@@ -124,7 +124,8 @@ bool LibraryReplica::IsIndexCurrent() const {
 }
 
 // One voter of any majority has each confirmed revision, so a revision that descends from those of
-// a majority has every confirmed change.
+// a majority has every confirmed change. A voter with an erased disk takes either side of a
+// conflict, so a majority proves nothing then.
 Status LibraryReplica::CheckVoterRevisions() const {
   uint32_t ancestor_count = own_id_ < voter_count_ ? 1 : 0;
   bool has_conflict = false;
@@ -136,7 +137,7 @@ Status LibraryReplica::CheckVoterRevisions() const {
       has_conflict |= !is_ancestor;
     }
   }
-  if (ancestor_count > voter_count_ / 2) return {};
+  if (!has_conflict && ancestor_count > voter_count_ / 2) return {};
   return {StatusCode::kUnavailable,
           has_conflict ? "the coordinator's revision of the library conflicts with another "
                          "coordinator's; run `codedlm library sync`"

@@ -1,6 +1,6 @@
 #include "library/library_replica.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <array>
 
@@ -232,7 +232,7 @@ TEST_F(LibraryReplicaTest, ConflictingRevisionReplacesNothingUntilOneDescendsFro
   for (uint32_t id = 0; id < 2; ++id) EXPECT_TRUE(WaitForWord(id, "smut"));
 }
 
-TEST_F(LibraryReplicaTest, RevisionThatConflictsWithTheMajorityIsNotServed) {
+TEST_F(LibraryReplicaTest, NoRevisionIsServedBesideAConflictEvenAfterADiskIsErased) {
   is_one_station_ = true;
   SignRevision("rust", 2);
   LibraryStore backup(directories_[2].GetPath(), key);
@@ -242,8 +242,24 @@ TEST_F(LibraryReplicaTest, RevisionThatConflictsWithTheMajorityIsNotServed) {
   const auto document = EncodeDocument("a.txt", {"rust"}, parts);
   ASSERT_TRUE(backup.SignRevision(*key, {document}, parts, 1000).IsOk());
   for (uint32_t id = 0; id < 3; ++id) StartCoordinator(id);
-  for (uint32_t id = 0; id < 2; ++id) EXPECT_TRUE(WaitForWord(id, "blight"));
   EXPECT_FALSE(WaitForWord(2, "rust"));
+  coordinators_[1].reset();
+  std::filesystem::remove_all(directories_[1].GetPath());
+  CopyRevision(backup, 1);  // An empty voter fetches from either peer.
+  StartCoordinator(1);
+  for (uint32_t id = 0; id < 3; ++id) {
+    EXPECT_FALSE(WaitForWord(id, "rust")) << id;
+    EXPECT_THAT(coordinators_[id]->replica.GetIndex().GetStatus().GetMessage(),
+                ::testing::HasSubstr("library sync"));
+  }
+  ASSERT_TRUE(store
+                  .SignRevision(*key, {store.GetManifest().content.documents(0)}, {}, 2000,
+                                {backup.GetManifest()})
+                  .IsOk());
+  coordinators_[0].reset();
+  CopyRevision(store, 0);
+  StartCoordinator(0);
+  for (uint32_t id = 0; id < 3; ++id) EXPECT_TRUE(WaitForWord(id, "blight")) << id;
 }
 
 TEST_F(LibraryReplicaTest, PendingRevisionIsDiscardedWhenAConflictingOneIsInstalled) {
