@@ -221,6 +221,14 @@ class RolloutPlanner {
       awaited_boards_.clear();
     }
     if (awaited_boards_.empty()) return {};
+    for (const std::string& name : awaited_boards_) {
+      const RolloutBoard* board = FindBoard(name);
+      if (board == nullptr || !board->is_outdated ||
+          MayInstallFiles(rollout_, *board, status_, view_.is_station_drained))
+        continue;
+      if (std::string obstacle = FindBoardObstacle(status_, *board); !obstacle.empty())
+        return obstacle;
+    }
     uint64_t shard_count = 0;
     for (const Json& device : status_.at("devices"))
       shard_count += device.value("loaded_shards", 0);

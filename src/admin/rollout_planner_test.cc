@@ -281,6 +281,15 @@ TEST(RolloutPlannerTest, WriteErrorOfACoordinatorCausesARollbackOnlyIfItHasTheSt
   EXPECT_EQ(PlanRollout(station.record, view).record.content.station_toml, "second");
 }
 
+TEST(RolloutPlannerTest, ReleasedBoardThatGetsNoFilesNamesTheObstacle) {
+  ModelStation station;
+  station.WriteSpec("second", false);
+  station.record.rollout.released_boards = {"coordinator-0"};
+  station.boards[2].is_on = false;
+  station.ExpireTimeout();
+  EXPECT_THAT(station.record.rollback_reason, HasSubstr("coordinator 2 is unavailable"));
+}
+
 TEST(RolloutPlannerTest, CoordinatorThatHasJustStartedEndsNoRollout) {
   ModelStation station;
   station.WriteSpec("second", false);
