@@ -12,7 +12,7 @@ The search for failed calls knew only JSON objects with `name`, and two forms fo
 
 ## Cost
 
-It remains a heuristic, because some calls have the bytes of a right answer: a name alone answers "Which tool would you use?", and `spray early` may be a line of advice. So a name alone is content, and a name of one word takes positional values only in the last line. A command with any option would give a 422 to `grep --color` in the answer to a client that offers `grep`. A stream delivers the text before its error, and an answer that shows such a call as an example gets a 422. The first version took any prefix for a tool's module, so a tester of the fixes (a model) got a 422 for `time.sleep(5)` beside a tool `sleep`.
+It remains a heuristic, because some calls have the bytes of a right answer: a name alone answers "Which tool would you use?", and `spray early` may be a line of advice. So a name alone is content, and a name of one word takes positional values only in the last line. A second tester of the fixes (a model) got a 422 for the report `rainfall 12 mm`, so a first value with a unit is content too. A command with any option would give a 422 to `grep --color` in the answer to a client that offers `grep`. A stream delivers the text before its error, and an answer that shows such a call as an example gets a 422. The first version took any prefix for a tool's module, so a tester of the fixes (a model) got a 422 for `time.sleep(5)` beside a tool `sleep`.
 
 ## Test
 

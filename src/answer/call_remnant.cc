@@ -100,7 +100,8 @@ bool StartsBareCall(const AnswerFormat& format, std::string_view text) {
 
 // Returns a pattern for a line with only the function's name and at most one value for each of its
 // parameters, such as `rain north` or `rain("New York", 3)`. A name of one word may also start a
-// line of prose or of a shell script, so it counts only in the answer's last line.
+// line of prose or of a shell script, so it counts only in the answer's last line. A quantity, as
+// in `rain 12 mm`, reports a result.
 std::string FormatPositionalPattern(const AnswerFormat::Function& function,
                                     const Json& parameters) {
   constexpr size_t kMaxValueCount = 8;
@@ -112,7 +113,7 @@ std::string FormatPositionalPattern(const AnswerFormat::Function& function,
                                          std::min(parameters.size(), kMaxValueCount) - 1);
   const bool is_compound = function.name.find_first_of("_-") != std::string::npos;
   return fmt::format(R"((?(DEFINE)(?<value>{0}))(?:\A|\n)[ \t]{{0,8}}+`?(?:[$/] ?)?)"
-                     R"(NAME(?: {1}|\({1}\))`?{2})",
+                     R"(NAME(?: (?!-?\p{{N}}[\p{{N}}.,]{{0,32}}+ ?[%°\p{{L}}]){1}|\({1}\))`?{2})",
                      kValue, values, is_compound ? R"( {0,8}+(?:\r?\n|\z))" : R"(~\z)");
 }
 

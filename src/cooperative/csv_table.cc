@@ -68,6 +68,7 @@ CsvTable SplitCsv(std::string_view text, char delimiter) {
   for (size_t line_number = 1; !text.empty(); ++line_number) {
     CsvRow row{line_number, follows_empty_row};
     while (true) {
+      const bool is_quoted = text.starts_with('"');
       std::optional<std::string> cell = TakeCell(text, delimiter, line_number);
       if (!cell) {
         table.unclosed_quote_line_number = row.line_number;
@@ -77,6 +78,7 @@ CsvTable SplitCsv(std::string_view text, char delimiter) {
       if (text.empty() || ConsumeLineEnd(text)) break;
       text.remove_prefix(1);
       row.has_space_after_delimiter.push_back(text.starts_with(' '));
+      row.may_continue_after_delimiter.push_back(delimiter == ',' && !is_quoted);
     }
     row.last_line_number = line_number;
     while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();

@@ -14,7 +14,8 @@ struct CsvRow {
   bool follows_empty_row = false;
   std::vector<std::string> cells;  // Normalized, without the empty ones at the end.
   size_t last_line_number = 0;     // Above `line_number` if a quoted cell has a line break.
-  std::vector<bool> has_space_after_delimiter;  // By the index of the cell before it.
+  std::vector<bool> has_space_after_delimiter;     // By the index of the cell before it.
+  std::vector<bool> may_continue_after_delimiter;  // Likewise: a comma ends a cell without quotes.
 };
 
 struct CsvTable {

@@ -262,6 +262,8 @@ std::string FindNameAmbiguity(const MemberTable& table, std::span<const ListedMe
     const std::vector<bool>& spaces = row.has_space_after_delimiter;
     const auto is_split = [&](size_t column) {
       return column + 1 < row.cells.size() && spaces[column] &&
+             row.may_continue_after_delimiter[column] && !IsNameColumn(table, column + 1) &&
+             row.cells[column + 1].find_first_of("0123456789") != 0 &&
              std::count(spaces.begin(), spaces.begin() + std::ssize(row.cells) - 1, false) > 0;
     };
     if (std::ranges::any_of(table.name_columns.indices, is_split)) {

@@ -194,6 +194,12 @@ TEST(MemberListTest, ACellThatMayNotBeTheWholeNameIsAmbiguousAlsoWithLines) {
   }
   EXPECT_THAT(ReadCertainNames("Name, Station, Notes\nAna Ruiz, south, new\nLi Na, east,\n"),
               ElementsAre("Ana Ruiz", "Li Na"));
+  for (const char* text : {"Name,Station,Phone\n\"Ana Ruiz\", south,987\nLi Na,east,654\n",
+                           "Name;Station;Phone\nAna Ruiz; south;987\nLi Na;east;654\n",
+                           "First name,Last name,Station\nAna, Ruiz,south\nLi,Na,east\n",
+                           "Name,Phone,Station\nAna Ruiz, 987,south\nLi Na,654,east\n"}) {
+    EXPECT_THAT(ReadCertainNames(text), ElementsAre("Ana Ruiz", "Li Na")) << text;
+  }
 }
 
 TEST(MemberListTest, LinesOfASecondTableNeedTheSameColumns) {

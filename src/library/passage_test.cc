@@ -96,14 +96,30 @@ TEST(SplitTableTest, RowOfTextIsNoHeadingOfLaterRows) {
         fmt::format("Pest,Symptom,Control\nAphid,{0},Use soap\nMite,{0},Use oil\n", symptom);
     const std::string text_rows = RepeatText("Thrips,Silver leaves,Use traps\n", 40);
     EXPECT_THAT(FindPassage(SplitTable(first_rows + text_rows + "Rat,Holes,Keep a cat"), "Rat"),
-                ::testing::StartsWith("Pest,Symptom,Control\nThrips"));
+                AllOf(::testing::StartsWith("Pest,Symptom,Control\n"), Not(HasSubstr("Mite"))));
     for (const std::string last_row : {"", "Slug,Slime,5 traps"}) {
       EXPECT_THAT(FindPassage(SplitTable(first_rows + long_row + last_row), "Do not spray"),
                   AllOf(HasSubstr("Pest: Cutworm\n"), HasSubstr("Control: Do not spray")));
     }
   }
-  const std::string units = "Product,Dose,Interval\nUnits,g/ha,days\nCopper,n/a,n/a\n";
-  EXPECT_THAT(FindPassage(SplitTable(units + MakeDoseRows()), "Lastcide"), HasSubstr("g/ha"));
+  const std::string advice = "Pest,Control\nRust,2 L\nBorer," + RepeatText("Spray. ", 130);
+  EXPECT_THAT(FindPassage(SplitTable(advice + "\nWorm,1 L"), "Worm"), Not(HasSubstr("Spray")));
+}
+
+TEST(SplitTableTest, SecondRowThatMayBeAHeaderIsRepeated) {
+  const std::string units = "Units,litres of the commercial product for each hectare,days\n";
+  const std::string text = "Product,Dose,Interval\n" + units + "Copper,n/a,n/a\n" + MakeDoseRows();
+  EXPECT_THAT(FindPassage(SplitTable(text), "Lastcide"), HasSubstr(units));
+  const std::string markets = "Product,Status,Use\nMarket,Europe,Japan\n";
+  EXPECT_THAT(
+      FindPassage(SplitTable(markets + RepeatText("Oil,legal,legal\n", 99) + "Tar,no,no"), "Tar"),
+      ::testing::StartsWith(markets));
+}
+
+TEST(SplitTableTest, RowWithoutNumbersDoesNotEndItsGroup) {
+  const std::string text = "Crop,Product,Dose,Days\nMaize,Oil,1,7\n,Tar,banned,none\n" +
+                           RepeatText(",Soap,2,7\n", 99) + ",Lastcide,3,7";
+  EXPECT_THAT(FindPassage(SplitTable(text), "Lastcide"), HasSubstr("Maize"));
 }
 
 TEST(SplitTableTest, EachPassageHasAllTitleLines) {

@@ -14,7 +14,7 @@ constexpr size_t kMaxTitleCount = 2;
 constexpr size_t kMaxTitleBytes = 200;
 // Lines before a table that have at most this size together are all its titles.
 constexpr size_t kMaxTitleBlockBytes = 300;
-constexpr size_t kMaxUnitBytes = 40;
+constexpr size_t kMaxHeadingBytes = 100;
 constexpr size_t kMaxLookaheadRowCount = 50;
 
 // Any other word before a number may be a heading's, as in "Plot 2". document_text.js has the same
@@ -89,15 +89,16 @@ bool RefinesHeading(const TableRow& row, const TableRow& heading) {
          std::ranges::adjacent_find(cells) != cells.end();
 }
 
-// Whether `row` may have the units of values in `next_rows`. Otherwise it is a row of text.
-bool MayHaveUnits(const TableRow& row, std::span<const TableRow> next_rows) {
-  const auto is_short = [](const std::string& cell) { return cell.size() <= kMaxUnitBytes; };
-  const auto has_values = [](const TableRow& next) {
-    return next.cells.size() > 1 && HasValues(next);
-  };
-  return std::ranges::all_of(row.cells, is_short) &&
-         std::ranges::any_of(next_rows.first(std::min(next_rows.size(), kMaxLookaheadRowCount)),
-                             has_values);
+// A longer cell has the text of a body row.
+bool HasOnlyShortCells(const TableRow& row) {
+  return std::ranges::all_of(
+      row.cells, [](const std::string& cell) { return cell.size() <= kMaxHeadingBytes; });
+}
+
+bool StartsWithValues(std::span<const TableRow> rows) {
+  return std::ranges::any_of(
+      rows.first(std::min(rows.size(), kMaxLookaheadRowCount)),
+      [](const TableRow& row) { return row.cells.size() > 1 && HasValues(row); });
 }
 
 size_t CountLeadingEmptyCells(const TableRow& row) {
@@ -173,7 +174,8 @@ bool TableContext::ExtendsHeader(const TableRow& row, std::span<const TableRow> 
   if (header_.size() >= kMaxHeaderRowCount) return false;
   if (row.cells.size() > column_count_ && HasOnlyYears(row)) return true;
   return !HasValues(row) && !HasValues(*previous_row_) && !has_empty_row_ &&
-         (RefinesHeading(row, *header_[0]) || MayHaveUnits(row, next_rows));
+         (RefinesHeading(row, *header_[0]) ||
+          (HasOnlyShortCells(row) && (header_.size() == 1 || StartsWithValues(next_rows))));
 }
 
 // An uncertain header is repeated after the table's own, which is right in both cases.
@@ -185,15 +187,21 @@ void TableContext::AddBodyRow(const TableRow& row) {
     inner_headers_.insert(inner_headers_.end(), recent_lines_.begin(), recent_lines_.end());
   }
   const bool has_header_corner = row.cells[0].empty() || row.cells[0] == header_[0]->cells[0];
-  const bool has_headings = !HasValues(row) && HasHeadingsFor(row, *previous_row_);
+  const bool has_headings =
+      !HasValues(row) && HasOnlyShortCells(row) && HasHeadingsFor(row, *previous_row_);
   if (has_headings || (is_separated && (has_header_corner || HasOnlyYears(row) ||
                                         HasQuantityHeadings(row, *previous_row_, *header_[0]))))
     inner_headers_.push_back(&row);
   while (inner_headers_.size() > kMaxInnerHeaderCount + recent_lines_.size())
     inner_headers_.erase(inner_headers_.begin());
+  UpdateGroupRows(row, is_separated);
+}
+
+void TableContext::UpdateGroupRows(const TableRow& row, bool is_separated) {
   const bool is_inner_header = !inner_headers_.empty() && inner_headers_.back() == &row;
+  // Directly within a group, such a row may only lack numbers, so it does not end the group.
   std::erase_if(group_rows_, [&](const TableRow* other) {
-    return is_inner_header || !recent_lines_.empty() ||
+    return (is_inner_header && is_separated) || !recent_lines_.empty() ||
            CountLeadingEmptyCells(*other) >= CountLeadingEmptyCells(row);
   });
   if (!is_inner_header) group_rows_.push_back(&row);
@@ -208,8 +216,9 @@ std::vector<const TableRow*> TableContext::ListRows(const TableRow& row,
       if (other != &row && (includes_titles || other->cells.size() > 1)) rows.push_back(other);
     }
   }
-  if (includes_titles && !group_rows_.empty())
-    rows.insert(rows.end(), group_rows_.begin(), group_rows_.end() - 1);
+  for (const TableRow* other : group_rows_) {
+    if (includes_titles && other != &row) rows.push_back(other);
+  }
   return rows;
 }
 

@@ -36,6 +36,7 @@ class TableContext {
   void StartTable(const TableRow& row);
   bool ExtendsHeader(const TableRow& row, std::span<const TableRow> next_rows) const;
   void AddBodyRow(const TableRow& row);
+  void UpdateGroupRows(const TableRow& row, bool is_separated);
 
   std::vector<const TableRow*> titles_;
   std::vector<const TableRow*> header_;

@@ -111,9 +111,10 @@ TEST(AnswerTagsTest, CallWithPositionalValuesIsNeverContent) {
     EXPECT_THAT(DescribeTaggedAnswer(codec, kTools, text), IsMalformedCallError()) << text;
   }
   for (const std::string text :
-       {"close_valve", "close_valve works.", "close_valve stops the water", "close_valve FIELD:",
-        "close_valve field", "close_valve(field)", "spray(crop, dose)", "close_valve - valves",
-        "Use close_valve here", "spray early\nrinse twice", "```sh\nspray maize\n```"}) {
+       {"close_valve", "close_valve works.", "close_valve stops the water",
+        "close_valve FIELD:", "close_valve field", "close_valve(field)", "spray(crop, dose)",
+        "close_valve - valves", "Use close_valve here", "spray early\nrinse twice",
+        "```sh\nspray maize\n```", "close_valve 23%", "spray 12 mm"}) {
     EXPECT_EQ(DescribeTaggedAnswer(codec, kTools, text), "|" + text + "|");
   }
 }
