@@ -291,6 +291,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [update-leaves-coordinator-drained](update-leaves-coordinator-drained.md): A rolling `station update` left a coordinator drained, if its board's device had moved to a board of its own
 - [update-waits-for-drain-without-store](update-waits-for-drain-without-store.md): `station update --all-at-once` waited for a drain that a station without its store cannot start
 - [upload-restarts-from-zero](upload-restarts-from-zero.md): A restart of the receiving coordinator repeated the whole upload of a model
+- [stalled-coordinator-restarts-with-clients](stalled-coordinator-restarts-with-clients.md): A rolling update restarted a briefly stalled coordinator while it had clients
 
 ## The operator's directory was a second source of truth
 
@@ -785,6 +786,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [renewal-ahead-of-clock](renewal-ahead-of-clock.md): A renewal from a clock that is over a day ahead installs certificates that are not yet valid (open)
 - [repeated-update-omits-manual-device](repeated-update-omits-manual-device.md): A repeated update succeeds although a manually installed device lacks the change (open)
 - [rollback-returns-to-former-subnet](rollback-returns-to-former-subnet.md): The rollback of a move without the store cut the station off
+- [rollback-names-healthy-board](rollback-names-healthy-board.md): A rolling update that a dead coordinator stopped named only a healthy one
 
 ## Tests that were wrong
 
