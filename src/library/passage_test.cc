@@ -95,10 +95,13 @@ TEST(SplitTableTest, RowOfTextIsNoHeadingOfLaterRows) {
     const std::string first_rows =
         fmt::format("Pest,Symptom,Control\nAphid,{0},Use soap\nMite,{0},Use oil\n", symptom);
     const std::string text_rows = RepeatText("Thrips,Silver leaves,Use traps\n", 40);
+    // Only a second row with short cells may be a header, so it is repeated as a whole row.
+    const std::string repeated_row = symptom.size() < 100 ? "Aphid,Curled leaves,Use soap\n" : "";
     EXPECT_THAT(FindPassage(SplitTable(first_rows + text_rows + "Rat,Holes,Keep a cat"), "Rat"),
-                AllOf(::testing::StartsWith("Pest,Symptom,Control\n"), Not(HasSubstr("Mite"))));
+                ::testing::StartsWith("Pest,Symptom,Control\n" + repeated_row + "Thrips"));
     for (const std::string last_row : {"", "Slug,Slime,5 traps"}) {
-      EXPECT_THAT(FindPassage(SplitTable(first_rows + long_row + last_row), "Do not spray"),
+      EXPECT_THAT(FindPassage(SplitTable(fmt::format("{}{}{}", first_rows, long_row, last_row)),
+                              "Do not spray"),
                   AllOf(HasSubstr("Pest: Cutworm\n"), HasSubstr("Control: Do not spray")));
     }
   }
@@ -110,6 +113,8 @@ TEST(SplitTableTest, SecondRowThatMayBeAHeaderIsRepeated) {
   const std::string units = "Units,litres of the commercial product for each hectare,days\n";
   const std::string text = "Product,Dose,Interval\n" + units + "Copper,n/a,n/a\n" + MakeDoseRows();
   EXPECT_THAT(FindPassage(SplitTable(text), "Lastcide"), HasSubstr(units));
+  const std::string short_units = "Product,Dose,Interval\nUnits,g/ha,days\nCopper,n/a,n/a\n";
+  EXPECT_THAT(FindPassage(SplitTable(short_units + MakeDoseRows()), "Lastcide"), HasSubstr("g/ha"));
   const std::string markets = "Product,Status,Use\nMarket,Europe,Japan\n";
   EXPECT_THAT(
       FindPassage(SplitTable(markets + RepeatText("Oil,legal,legal\n", 99) + "Tar,no,no"), "Tar"),
