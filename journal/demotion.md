@@ -77,6 +77,9 @@ A slow port now costs what a kill does. A paused etcd still costs 1 to 2.6 s mor
 differ in much else, and the cause was not examined. Neither `13b` nor long prompts were measured. A reinstated coordinator that has only a prompt has no peer to compare with while the others only decode,
 which may be why one first token on a slow port took 8.6 s.
 
+Two later sequences, on five cores at a load average of up to 200, passed all 25 faults and did not reproduce those gaps. The largest was 4.4 s at 5a9ac3b9, and 4.0 s at 54d93926.
+The first of them showed that [overdue audits slow the answers](bugs/overdue-audits-slow-answers.md). Without faults, one burst of 25 prompts on `13b` and one on four of its layers demoted nobody, with 14 boards on five cores and uncapped links.
+
 ## The 13B model
 
 Each figure is one run on an otherwise idle 32-core AMD EPYC virtual machine, with two liars, and the two columns are different hosts. The second also ran four stations of `tiny` on its other cores.
