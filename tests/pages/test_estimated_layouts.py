@@ -95,8 +95,13 @@ def test_similar_layout_without_that_meaning_has_no_label(page, page_station):
     margins = "<w:tblCellMar><w:left w:w='0'/><w:right w:w='0'/></w:tblCellMar>"
     narrow_row = [EXACT_HEIGHT, "Rye", make_cell(make_paragraph(narrow_run))]
     rows = [["Product", "Bud", "Fruit"], ["Oil", 1, 2], ["Soap", "Never", 3], ["Lime", 4]]
+    units = [["Plot", "pH", "N", "P"], ["Unit", "", "ppm", "ppm"], ["A", 5, 1, 2], ["B", 6, 3, 4]]
+    total = [["Item", "Count", "Price", "Sum"], ["Oil", 2, 1, 2], ["Soap", 1, 4, 4]]
     for name, content in [
         ("a.docx", make_striped_table("Against gray mold in shaded coffee")),
+        ("a.docx", make_striped_table("Product that results in gray lesions")),
+        ("a.pdf", make_borderless_table(units, [50, 140, 230, 320])),
+        ("a.pdf", make_borderless_table([*total, ["", "", "Total", 6]], [50, 140, 230, 320])),
         ("a.docx", make_package(make_table([narrow_row], [2000, 2000], margins))),
         ("a.pdf", make_borderless_table(rows, [50, 140, 230])),
         ("a.pdf", make_borderless_table([["1.", "not", "able"]], [100, 132, 150])),

@@ -26,7 +26,11 @@ def read_pdf(page, page_station):
 
 def make_formula_pdf(texts, rule):
     """Each character of /F2 is 6 pt wide, and /F3 is Symbol. `rule` is a rectangle."""
-    operators = " ".join(f"/{font} 10 Tf 1 0 0 1 {x} {y} Tm ({t}) Tj" for font, x, y, t in texts)
+
+    def format_text(font, x, y, text, size=10):
+        return f"/{font} {size} Tf 1 0 0 1 {x} {y} Tm ({text}) Tj"
+
+    operators = " ".join(format_text(*text) for text in texts)
     return make_pdf([f"{operators} ET {rule} re f BT".encode()], other_objects=[SYMBOL_FONT])
 
 
@@ -41,6 +45,34 @@ def test_radical_encloses_the_text_under_its_bar(read_pdf):
     assert read_pdf(make_formula_pdf(texts, "79.5 708 18 0.4")) == [["Use √(9+7)+2 m"]]
 
 
+def test_radical_keeps_its_index(read_pdf):
+    texts = [("F2", 50, 700, "Use"), ("F2", 77, 704, "3", 5), ("F3", 76, 708, r"\326")]
+    pdf = make_formula_pdf([*texts, ("F2", 81.5, 700, "8 m")], "81.5 708 6 0.4")
+    assert read_pdf(pdf) == [["Use (8)^(1/3) m"]]
+
+
+def test_radical_and_fraction_enclose_each_other(read_pdf):
+    texts = [("F2", 68, 700, "2"), ("F3", 74, 715, r"\326"), ("F2", 81, 707, "9")]
+    pdf = make_formula_pdf([*texts, ("F2", 81, 693, "4")], "79.5 715 9 0.4 re 81 702.5 6 0.4")
+    assert read_pdf(pdf) == [["2√(9/4)"]]
+    texts = [("F2", 50, 700, "y ="), ("F3", 74, 717, r"\326"), ("F2", 79.5, 707, "b")]
+    texts += [("F2", 85.5, 710, "2", 7), ("F2", 79, 693, "4")]
+    pdf = make_formula_pdf(texts, "79.5 717 10.2 0.4 re 74 702.5 15.7 0.4")
+    assert read_pdf(pdf) == [["y = (√(b^2))/(4)"]]
+
+
+def test_repeating_decimal_keeps_its_overline(read_pdf):
+    pdf = make_formula_pdf([("F2", 50, 700, "0.163 L")], "68 707.7 12 0.4")
+    assert read_pdf(pdf) == [["0.16\u03053\u0305 L"]]
+
+
+def test_underlined_words_are_no_numerator(read_pdf):
+    texts = [("F2", 100, 706, "Dosage"), ("F2", 109, 694, "2 L")]
+    assert read_pdf(make_formula_pdf(texts, "100 702.3 36 0.4")) == [["Dosage", "2 L"]]
+    texts = [("F2", 100, 706.77, "Weight"), ("F2", 106, 693.14, "Area")]
+    assert read_pdf(make_formula_pdf(texts, "100 702.3 36 0.4")) == [["(Weight)/(Area)"]]
+
+
 def test_displayed_fraction_is_one_value_and_a_sum_is_none(read_pdf):
     texts = [("F2", 50, 730, "Urea"), ("F2", 100, 707, "120"), ("F2", 103, 693, "46")]
     assert read_pdf(make_formula_pdf(texts, "100 702.5 18 0.4")) == [["Urea", "120/46"]]
@@ -53,6 +85,8 @@ def test_exponent_that_may_be_the_only_reference_of_a_note_is_marked(read_pdf):
     assert lines[0] == "Use 10^2[unreadable: exponent or footnote] kg"
     [lines] = read_pdf(f"<p>Use 10<sup>2</sup> kg of lime<sup>2</sup>{note}")
     assert lines[0] == "Use 10^2 kg of lime[footnote 2]"
+    [lines] = read_pdf(f"<p>Use 10<sup>2</sup> kg of lime<sup>1,2</sup>{note}")
+    assert lines[0] == "Use 10^2 kg of lime^1,2"
 
 
 def test_sections_side_by_side_keep_their_headings(read_pdf):
@@ -72,25 +106,48 @@ def test_sections_side_by_side_keep_their_headings(read_pdf):
         assert " ".join(lines) == f"Maize {texts[0]} Beans {texts[1]}"
 
 
+def test_cells_with_headings_stay_under_their_header(read_pdf):
+    prose = "Use {} kg of urea per hectare at sowing and never apply any more of it in one season."
+    cells = "".join(f"<td width=250><b>Urea</b><br>{prose.format(dose)}" for dose in (120, 20))
+    assert read_pdf(f"<table cellpadding=6><tr><th>Maize<th>Beans<tr>{cells}</table>") == [
+        ["Maize | Beans", f"Urea {prose.format(120)} | Urea {prose.format(20)}"]
+    ]
+
+
 @pytest.mark.parametrize(
     ("next_rows", "expected_last_row", "expected_first_row"),
     [
-        (["||not in bloom"], *["Oil | 2 kg | Any time but not in bloom"] * 2),
-        ([HEADER, "||not in bloom"], *["Oil | 2 kg | Any time but not in bloom"] * 2),
-        (["||Not May"], "Oil | 2 kg | Any time but [rows unclear]", "| | Not May [rows unclear]"),
-        (["Neem|4 L|Nursery"], "Oil | 2 kg | Any time but", "Neem | 4 L | Nursery"),
+        (["||not in bloom"], *["Oil | 2 kg | Any time of the day but not in bloom"] * 2),
+        ([HEADER, "||not in bloom"], *["Oil | 2 kg | Any time of the day but not in bloom"] * 2),
+        (
+            ["||Not May"],
+            "Oil | 2 kg | Any time of the day but [rows unclear]",
+            "| | Not May [rows unclear]",
+        ),
+        (["Neem|4 L|Nursery"], "Oil | 2 kg | Any time of the day but", "Neem | 4 L | Nursery"),
     ],
 )
 def test_next_page_has_the_header_and_the_whole_row(
     read_pdf, next_rows, expected_last_row, expected_first_row
 ):
-    html = format_table(HEADER, "Oil|2 kg|Any time but") + format_table(
+    html = format_table(HEADER, "Oil|2 kg|Any time of the day but") + format_table(
         *next_rows, "Soap|9 kg|Dusk"
     )
     assert read_pdf(html) == [
         [HEADER, expected_last_row],
         [HEADER, expected_first_row, "Soap | 9 kg | Dusk"],
     ]
+
+
+@pytest.mark.parametrize(
+    ("treatment", "mark"), [("chlorpyrifos", " [rows unclear]"), ("Set traps", "")]
+)
+def test_whole_row_with_an_empty_first_cell_is_not_joined(read_pdf, treatment, mark):
+    header = "Crop|Pest|Treatment"
+    html = format_table(header, "Coffee|A mite|Lime and copper sulfate")
+    pages = read_pdf(html + format_table(header, f"|Berry borer|{treatment}", "Tea|Mite|Oil"))
+    assert pages[0][-1] == f"Coffee | A mite | Lime and copper sulfate{mark}"
+    assert pages[1][1] == f"| Berry borer | {treatment}{mark}"
 
 
 def test_rows_in_lower_case_are_never_joined(read_pdf):

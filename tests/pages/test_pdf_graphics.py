@@ -37,6 +37,17 @@ def format_item_row(dose):
     )
 
 
+def format_sheet(*rows):
+    """As a spreadsheet, it paints row by row. A cell that starts with "~" has no borders."""
+
+    def format_cell(text):
+        border = "" if text.startswith("~") else "border:1px solid"
+        return f"<td width=90 style='{border}'>{text.removeprefix('~')}"
+
+    body = "<tr>".join("".join(map(format_cell, row.split("|"))) for row in rows)
+    return f"<table style='border-collapse:collapse;line-height:1'><tr>{body}</table>"
+
+
 def make_bitmap_font_pdf(codes):
     """As pdfTeX, the font names each glyph by its code, and has no Unicode map."""
     font = (
@@ -68,6 +79,18 @@ HTML_CASES = {
     ),
     format_item_row("80"): "Crop | Product | Dose\nRice | Urea; DAP | 80",
     format_item_row("<br>80"): "Crop | Product | Dose\nRice | Urea; DAP | 80 [rows unclear]",
+    format_item_row("80").replace("valign=top", "valign=bottom"): (
+        "Crop | Product | Dose\nRice | Urea; DAP | 80"
+    ),
+    format_sheet("Oil|L|~|Salt|kg", "Neem|1|~|Urea|31", "Soy|2|~|Lime|9"): (
+        "Oil | L\nNeem | 1\nSoy | 2\nSalt | kg\nUrea | 31\nLime | 9"
+    ),
+    format_sheet("Crop|Oil|L", "Tea|Neem|1|~ask Ana", "Soy|2").replace(">Tea", " rowspan=2>Tea"): (
+        "Crop | Oil | L |\nTea | Neem | 1 | ask Ana\nTea | Soy | 2 |"
+    ),
+    format_sheet("~Farm: Sol|~|~Day: 12", "Crop|Oil|L", "Tea|Neem|1"): (
+        "Farm: Sol | Day: 12\nCrop | Oil | L\nTea | Neem | 1"
+    ),
     format_dose_table(lambda row, column: ALL_SIDES if column else ""): DOSE_TEXT,
     format_dose_table(lambda row, column: ALL_SIDES if row else ""): DOSE_TEXT,
     format_dose_table(lambda row, column: ALL_SIDES if column or not row else "left"): DOSE_TEXT,
@@ -83,9 +106,11 @@ def test_graphics_keep_their_meaning(page, page_station, tmp_path):
     contents = {
         "cases.pdf": print_html(page, html),
         "symbols.pdf": make_bitmap_font_pdf(b"="),  # The minus sign of TS1.
+        "range.pdf": make_bitmap_font_pdf(b"2\x15"),
         "text.pdf": make_bitmap_font_pdf(b"t=\xbf"),
     }
     readings = read_with_both(page, tmp_path, contents)
     assert readings["cases.pdf"].pages == list(HTML_CASES.values())
     assert readings["symbols.pdf"].pages == ["Frost at [unreadable: characters]3"]
+    assert readings["range.pdf"].pages == ["Frost at 2\N{EN DASH}3"]
     assert readings["text.pdf"].pages == ["Frost at t=£3"]

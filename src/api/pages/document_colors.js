@@ -27,6 +27,8 @@ const WORDS_BY_HUE = {
 };
 const SHADING_WORDS = "shaded|shading|highlighted|sombread[oa]s?|resaltad[oa]s?|destacad[oa]s?|grisée?s?|surlignée?s?";
 const COLORED_NOUNS = "rows?|lines?|cells?|text|type|background|filas?|líneas?|celdas?|texto|fondo|linhas?|células?|fundo|lignes?|cellules?|cases?|texte|fond";
+// A color before one of these nouns describes it. Any other word may be a legend's verb, as in "products in red need a permit".
+const DESCRIBED_NOUNS = "coffee|beans?|cherry|cherries|berry|berries|fruits?|leaf|leaves|soils?|clay|manures?|lesions?|mou?ld|rust|maize|corn|tea|pods?|peppers?|tomato(es)?|onions?|rice|wine|tissues?";
 
 const getHue = (name) => name?.split(" ").at(-1);
 
@@ -59,7 +61,7 @@ export function listLegendHues(text) {
   const plainText = text.replace(/\[(in \w+: |shaded [\w ]+)/g, "");
   const hasLegend = ([hue, words]) => {
     const prefixes = hue === "shaded" ? COLORED_NOUNS : `in|en|em|${COLORED_NOUNS}|${SHADING_WORDS}`;
-    const forms = [`(${words})(\\)? ?[:=]|\\s(${COLORED_NOUNS})(?!\\p{L}))`, `(${prefixes})\\s((are|is|light)\\s)?(${words})(?!\\p{L})`];
+    const forms = [`(${words})(\\)? ?[:=]|\\s(${COLORED_NOUNS})(?!\\p{L}))`, `(${prefixes})\\s((are|is|light)\\s)?(${words})(?!\\p{L}| (${DESCRIBED_NOUNS})(?!\\p{L}))`];
     return new RegExp(`(?<!\\p{L})(${forms.join("|")})`, "iu").test(plainText);
   };
   return new Set(Object.entries({...WORDS_BY_HUE, shaded: SHADING_WORDS}).filter(hasLegend).map(([hue]) => hue));

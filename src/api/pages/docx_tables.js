@@ -141,11 +141,14 @@ function listCellLines(allBlocks) {
 }
 
 // If several cells have several lines, the lines may correspond, so the empty ones keep their positions.
-// Those at the end of a cell count only if another cell has text in as many lines.
+// Those at the end of a cell count only if another cell has text in as many lines, which are not one phrase.
 function formatCells(cells) {
   const fullLists = cells.map(({blocks}) => listCellLines(blocks));
   const lineCounts = fullLists.map((lines) => lines.findLastIndex(Boolean) + 1);
-  const lineLists = fullLists.map((lines, index) => (lineCounts[index] > 0 && lineCounts.includes(lines.length) ? lines : lines.slice(0, lineCounts[index])));
+  const continuesPhrase = (above, below) => /^\p{Lu}.* /u.test(above) && (/^\p{Ll}/u.test(below) || (/ \p{Ll}+$/u.test(above) && /^\d\S* \p{Ll}+ \p{Ll}/u.test(below)));
+  const isPhrase = (lines) => lines.slice(1).every((line, index) => continuesPhrase(lines[index], line));
+  const itemCounts = lineCounts.filter((count, index) => !isPhrase(fullLists[index].slice(0, count)));
+  const lineLists = fullLists.map((lines, index) => (lineCounts[index] > 0 && itemCounts.includes(lines.length) ? lines : lines.slice(0, lineCounts[index])));
   const tallCells = lineLists.filter((lines) => lines.length > 1);
   const areParallel = tallCells.length > 1 && tallCells.flat().some((line) => /\d/.test(line));
   return lineLists.map((lines) => (areParallel ? lines.join("; ") : joinLines(lines)));

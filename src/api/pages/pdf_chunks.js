@@ -3,7 +3,7 @@
 
 import {findCommonColor, formatColoredRuns} from "./document_colors.js";
 import {MIN_FONT_SIZE, groupAdjacent, markUnreadable} from "./document_text.js";
-import {BoxIndex, containsPoint, getCenter, getHeight, getWidth, uniteBoxes} from "./pdf_geometry.js";
+import {BoxIndex, containsPoint, getCenter, getHeight, getWidth, overlapsHorizontally, uniteBoxes} from "./pdf_geometry.js";
 
 // These distances are in font sizes.
 export const MIN_SPACE_WIDTH = 0.12;
@@ -16,12 +16,17 @@ const MIN_SUPERSCRIPT_RISE = 0.15;
 const MIN_SUBSCRIPT_DROP = 0.08;
 const MAX_TRACKING = 0.5;
 const MIN_NUMERATOR_RISE = 0.3; // Above its bar. An underline is closer.
+const MATH_AXIS_HEIGHT = 0.25; // Of a fraction's bar above the baseline of its formula.
+const TEX_FRACTION_OFFSETS = [-0.427, 0.936]; // Of the baselines of a displayed fraction from its bar.
+const MAX_TEX_OFFSET_ERROR = 0.02;
+const MIN_OVERLINE_RISE = 0.65;
 const MAX_FORMULA_HEIGHT = 3;
 const MAX_FRACTION_WIDTH_POINTS = 200;
 const MAX_FRACTION_GAP_POINTS = 8;
 // Of two font sizes.
 const MAX_SCRIPT_SIZE_RATIO = 0.85;
 const MIN_SCRIPT_SIZE_RATIO = 0.4;
+const MAX_DECIMAL_COUNT = 12;
 const RIGHT_TO_LEFT_RUN = /((?=\p{L})[\p{sc=Arabic}\p{sc=Hebrew}]\p{M}*( (?=\p{L})(?=[\p{sc=Arabic}\p{sc=Hebrew}]))?)+/gu;
 // TeX prints an accent as a glyph of its own, before its letter.
 const COMBINING_ACCENTS = {"´": "\u0301", "`": "\u0300", "ˆ": "\u0302", "˜": "\u0303", "¨": "\u0308", "¸": "\u0327", "˚": "\u030a", "ˇ": "\u030c"};
@@ -111,8 +116,10 @@ export function splitChunk(chunk, indexes) {
   });
 }
 
-// Moves each radical sign to the baseline of the glyphs under its bar, and puts those in parentheses.
-function joinRadicals(glyphs, rules) {
+// Moves each radical sign to the baseline of the glyphs under its bar, and puts those in parentheses. A root with
+// an index becomes a power, as in "(8)^(1/3)".
+// With `skipsFractions`, it leaves a root that has another bar under its own.
+function joinRadicals(glyphs, rules, skipsFractions = false) {
   const result = [...glyphs];
   for (let index = result.length - 2; index >= 0; --index) {
     const sign = result[index];
@@ -121,11 +128,22 @@ function joinRadicals(glyphs, rules) {
     const isCovered = (glyph, bar) => glyph && containsPoint({...bar, bottom: bar.top + MAX_FORMULA_HEIGHT * sign.size}, getCenter(glyph));
     const bar = rules.find((rule) => startsAtSign(rule) && isCovered(result[index + 1], rule));
     if (!bar) continue;
-    let end = index + 1;
-    while (isCovered(result[end], bar)) ++end;
+    const lowerBars = rules.filter((rule) => rule.top > bar.bottom && rule.top < bar.top + MAX_FORMULA_HEIGHT * sign.size && overlapsHorizontally(rule, bar));
+    if (skipsFractions && lowerBars.some(({left}) => left >= bar.left)) continue;
+    // A root in a numerator ends above the fraction's bar.
+    const bottom = Math.min(...lowerBars.filter(({left}) => left < sign.left + 1).map(({top}) => top));
+    let end = index + 2;
+    while (isCovered(result[end], bar) && result[end].baseline < bottom) ++end;
     const first = result[index + 1];
-    result.splice(end, 0, {...first, left: result[end - 1].right, right: result[end - 1].right, text: ")", operatorIndex: result[end - 1].operatorIndex});
-    result[index] = {...first, left: sign.left, right: first.left, text: "√(", order: sign.order};
+    const isSmallAndRaised = (glyph) => glyph?.size < MAX_SCRIPT_SIZE_RATIO * sign.size && glyph.baseline < first.baseline && glyph.baseline > bar.top - sign.size;
+    // The index ends above the sign, and an exponent of the factor before it does not.
+    const continuesIndex = (glyph, next) => isSmallAndRaised(glyph) && (next === sign ? glyph.right > sign.left + MAX_KERNING * sign.size && glyph.right < sign.right : Math.abs(glyph.baseline - next.baseline) < MIN_SUBSCRIPT_DROP * glyph.size);
+    let start = index;
+    while (continuesIndex(result[start - 1], result[start])) --start;
+    const degree = result.slice(start, index).map(({text}) => text).join("").replace(/^.*[^\p{L}\d].*$/u, "($&)");
+    result.splice(end, 0, {...first, left: result[end - 1].right, right: result[end - 1].right, text: degree ? `)^(1/${degree})` : ")", operatorIndex: result[end - 1].operatorIndex});
+    result.splice(start, index + 1 - start, {...first, left: Math.min(sign.left, result[start].left), right: first.left, text: degree ? "(" : "√(", order: sign.order});
+    index = start;
   }
   return result;
 }
@@ -137,10 +155,11 @@ function joinFractions(glyphs, rules) {
   const glyphIndex = new BoxIndex(rules.length > 0 ? glyphs : []);
   const mayBeBar = (rule) => getWidth(rule) > getHeight(rule) && getWidth(rule) < MAX_FRACTION_WIDTH_POINTS && glyphIndex.findBoxes(rule, MAX_FRACTION_GAP_POINTS).length > 1;
   for (const bar of rules.filter(mayBeBar)) {
-    const isNear = (glyph) => glyph.left >= bar.left - 1 && glyph.right <= bar.right + 1 && Math.abs(getCenter(glyph)[1] - bar.top) < 1.1 * glyph.size;
-    const start = result.findIndex(isNear);
+    const isNear = (glyph, size) => glyph.left >= bar.left - 1 && glyph.right <= bar.right + 1 && Math.abs(getCenter(glyph)[1] - bar.top) < 1.1 * size;
+    const start = result.findIndex((glyph) => isNear(glyph, glyph.size));
     let end = start;
-    while (end >= 0 && end < result.length && isNear(result[end])) ++end;
+    // An exponent is small, and further from the bar than its base.
+    while (end >= 0 && end < result.length && isNear(result[end], Math.max(result[end].size, result[start].size))) ++end;
     const parts = groupAdjacent(result.slice(start, end), (glyph) => getCenter(glyph)[1] < bar.top);
     if (parts.length !== 2 || parts[0][0].baseline > bar.top) continue;
     const boxes = parts.map(uniteBoxes);
@@ -152,14 +171,36 @@ function joinFractions(glyphs, rules) {
     // A narrow table has gaps between its cells, or more such rules.
     const hasCells = (part) => part.slice(1).some((glyph, index) => glyph.left - part[index].right > MAX_DIGIT_GAP * first.size);
     const isNextRule = (rule) => rule !== bar && Math.abs(rule.top - bar.top) < MAX_FORMULA_HEIGHT * first.size && Math.abs(rule.left - bar.left) + Math.abs(rule.right - bar.right) < 1;
-    const isDisplayed = !parts.some(hasCells) && !rules.some(isNextRule) && bar.top - first.baseline > MIN_NUMERATOR_RISE * first.size && ![result[start - 1], result[end]].some(sharesLine);
+    // Words above a rule may be an underlined heading or a signature, so they need the distances of TeX.
+    const hasWords = parts.some((part) => /\p{L}\p{Ll}{2}/u.test(part.map(({text}) => text).join("")));
+    const hasTexOffsets = parts.every(([{baseline, size}], index) => Math.abs((baseline - getCenter(bar)[1]) / size - TEX_FRACTION_OFFSETS[index]) < MAX_TEX_OFFSET_ERROR);
+    const isDisplayed = (!hasWords || hasTexOffsets) && !parts.some(hasCells) && !rules.some(isNextRule) && bar.top - first.baseline > MIN_NUMERATOR_RISE * first.size && ![result[start - 1], result[end]].some(sharesLine);
     if (!isCentered || !(neighbor || isDisplayed)) continue;
     const [numerator, denominator] = parts.map((part) => buildChunks(joinRadicals(part, rules), new BoxIndex([])).map(formatChunk).join(" "));
     const isSimple = /^\d+$/.test(numerator) && /^\d+$/.test(denominator);
     const text = (/\d$/.test(result[start - 1]?.text) && neighbor === result[start - 1] ? " " : "") + (isSimple ? `${numerator}/${denominator}` : `(${numerator})/(${denominator})`);
-    result.splice(start, end - start, {...(neighbor ?? first), left: bar.left - 1, right: bar.right + 1, text, order: parts[0][0].order, isStruck: false});
+    // A radical sign takes the baseline of its radicand.
+    const baseline = result[start - 1]?.text === "√" ? bar.top + MATH_AXIS_HEIGHT * first.size : first.baseline;
+    result.splice(start, end - start, {...(neighbor ?? {...first, baseline, top: first.top + baseline - first.baseline, bottom: baseline}), left: bar.left - 1, right: bar.right + 1, text, order: parts[0][0].order, isStruck: false});
   }
   return result;
+}
+
+// Adds an overline to the digits of a repeating decimal, which lie under a bar of their width.
+function labelRepeatingDigits(glyphs, ruleIndex) {
+  glyphs.forEach((glyph, index) => {
+    if (!/^\d$/.test(glyph.text)) return;
+    const box = {left: getCenter(glyph)[0], right: getCenter(glyph)[0], top: glyph.baseline - glyph.size, bottom: glyph.baseline - MIN_OVERLINE_RISE * glyph.size};
+    const getNearGlyphs = () => glyphs.slice(Math.max(index - MAX_DECIMAL_COUNT, 0), index + MAX_DECIMAL_COUNT);
+    const isOverline = (bar) => {
+      if (getWidth(bar) < getHeight(bar) || getWidth(bar) > MAX_DECIMAL_COUNT * getWidth(glyph)) return false;
+      const line = getNearGlyphs().filter(({baseline}) => Math.abs(baseline - glyph.baseline) < MIN_SUBSCRIPT_DROP * glyph.size);
+      const start = line.findIndex(({left}) => Math.abs(left - bar.left) < MIN_SPACE_WIDTH * glyph.size);
+      const followsPoint = start > 0 && /\d[.,]\d*$/.test(line.slice(0, start).map(({text}) => text).join(""));
+      return followsPoint && line[start].left - line[start - 1].right < MIN_SPACE_WIDTH * glyph.size && line.some(({right}) => Math.abs(right - bar.right) < MIN_SPACE_WIDTH * glyph.size);
+    };
+    if (ruleIndex.findBoxes(box).some(isOverline)) glyph.text += "\u0305";
+  });
 }
 
 function buildChunks(glyphs, ruleIndex) {
@@ -182,7 +223,8 @@ function buildChunks(glyphs, ruleIndex) {
 export function listChunks(glyphs, rules, ruleIndex) {
   const printedGlyphs = combineAccents(glyphs.filter(({text}) => /[^\u200b\u200c\u200d\ufeff]/.test(text)));
   detectTracking(printedGlyphs);
-  return buildChunks(joinRadicals(joinFractions(printedGlyphs, rules), rules), ruleIndex);
+  labelRepeatingDigits(printedGlyphs, ruleIndex);
+  return buildChunks(joinRadicals(joinFractions(joinRadicals(printedGlyphs, rules, true), rules), rules), ruleIndex);
 }
 
 // A smaller digit after a digit is set apart even on the same baseline.
@@ -232,11 +274,13 @@ export function labelFootnotes(chunks) {
       const mayBeExponent = /(^|[^\d.,])10$|(^|\P{L})([kcdm]?m|ft|in)$/u.test(before);
       return runs[0].script === "super" ? [{runs, chunk, label: runs.map(({text}) => text).join(""), startsNote: index === 0, mayBeExponent}] : [];
     });
-  }).filter(({label}) => /^(\d{1,3}|[a-z])$/.test(label));
-  const marks = superscripts.filter(({mayBeExponent}) => !mayBeExponent);
+  });
+  const marks = superscripts.filter(({label, mayBeExponent}) => /^(\d{1,3}|[a-z])$/.test(label) && !mayBeExponent);
+  // A reference may list several notes, as in "1,2".
+  const referencedLabels = superscripts.filter(({startsNote, mayBeExponent}) => !startsNote && !mayBeExponent).flatMap(({label}) => label.split(","));
   const isPaired = (mark) => marks.some((other) => other.label === mark.label && other.startsNote !== mark.startsNote);
   for (const {runs, chunk, label} of superscripts.filter((mark) => mark.mayBeExponent && isPaired(mark))) {
-    if (marks.some((other) => other.label === label && !other.startsNote)) continue;
+    if (referencedLabels.includes(label)) continue;
     const {glyph} = runs.at(-1);
     chunk.glyphs.splice(chunk.glyphs.indexOf(glyph) + 1, 0, {...glyph, left: glyph.right, text: markUnreadable("exponent or footnote"), baseline: chunk.baseline, size: chunk.size});
   }

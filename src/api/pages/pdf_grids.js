@@ -3,9 +3,9 @@
 import {findCommonColor} from "./document_colors.js";
 import {ROWS_UNCLEAR, groupAdjacent, isValue} from "./document_text.js";
 import {findShading} from "./pdf_colors.js";
-import {containsPoint, getCenter, getHeight, getWidth, listConnectedBoxes, uniteBoxes} from "./pdf_geometry.js";
+import {containsPoint, getCenter, getHeight, getWidth, listConnectedBoxes, overlapsHorizontally, uniteBoxes} from "./pdf_geometry.js";
 import {listLines} from "./pdf_lines.js";
-import {formatCells, isRowList, listRows} from "./pdf_rows.js";
+import {formatCells, isRowList, listRows, measureFirstWord} from "./pdf_rows.js";
 
 // These distances are in points. A double border is one border.
 const MAX_RULE_GAP = 2.5;
@@ -152,22 +152,62 @@ function buildGridTable(grid, chunks, page) {
       const {texts, isUnclear} = formatCells(row.cells);
       const {top, bottom} = bandRows.length > 1 ? uniteBoxes(row.cells.flat().filter(({spansRows}) => !spansRows)) : {top: grid.ys[index].max, bottom: grid.ys[index + 1].min};
       const colors = row.cells.map((fragments, column) => ({textColor: findCommonColor(fragments), shading: findShading({...columns[column], top, bottom}, page.fillIndex)}));
-      return {texts, colors, mark: isUnclear || row.isUnclear ? ROWS_UNCLEAR : undefined};
+      const widths = row.cells.map((fragments) => fragments[0] && {firstWord: measureFirstWord(fragments[0]), free: fragments.at(-1).freeWidth});
+      return {texts, colors, widths, mark: isUnclear || row.isUnclear ? ROWS_UNCLEAR : undefined};
     });
   });
   return {columns, rows};
 }
 
-// Whether the borders enclose only a part of their table. Its first or last column is then painted between the
-// `innerChunks`, or its header stands directly on the top border.
-function isPartialGrid(grid, innerChunks, outerChunks, page) {
+// Returns those of `outerChunks` that are beside `grid` and are painted between its `innerChunks`, as the cells of its rows are.
+function listOuterCells(grid, innerChunks, outerChunks) {
   const orders = innerChunks.filter(({isOverlay}) => !isOverlay).map(({order}) => order).sort((a, b) => a - b);
-  const printedChunks = outerChunks.filter(({isOverlay}) => !isOverlay);
-  const isOuterCell = (chunk) => chunk.order > orders[0] && chunk.order < orders.at(-1) && chunk.baseline > grid.top && chunk.top < grid.bottom;
+  return outerChunks.filter((chunk) => chunk.order > orders[0] && chunk.order < orders.at(-1) && chunk.baseline > grid.top && chunk.top < grid.bottom);
+}
+
+// Whether `outerCells` are notes to the right of a few rows of the body. Otherwise they are a column without borders.
+function areRowNotes(outerCells, {right, ys}) {
+  const rowIndexes = new Set(outerCells.map((chunk) => findInterval(ys, getCenter(chunk)[1])));
+  return outerCells.every(({left}) => left > right) && !rowIndexes.has(0) && rowIndexes.size < (ys.length - 1) / 2;
+}
+
+// Returns `grid` with another column, which has all borders and encloses `notes`.
+function appendNoteColumn(grid, notes) {
+  const right = uniteBoxes(notes).right + MAX_SPACER_WIDTH;
+  const createBorder = (min, max) => ({min, max, spans: [[grid.top, grid.bottom]]});
+  const xs = [...grid.xs.slice(0, -1), createBorder(grid.xs.at(-1).min, grid.xs.at(-1).max), createBorder(right, right)];
+  return {...grid, right, xs, ys: grid.ys.map((border) => ({...border, spans: [...border.spans, [grid.right, right]]}))};
+}
+
+// Whether the table's header stands directly on the top border of `grid`. A form's line, as "Date: 12 May", is none. Nor is
+// a line that omits a column after the first, above a row that has a heading for each.
+function hasOuterHeader(grid, innerChunks, outerChunks, page) {
   const isAbove = (chunk) => chunk.baseline < grid.top && grid.top - chunk.baseline < MAX_HEADER_DISTANCE * chunk.size && chunk.left > grid.left && chunk.right < grid.right;
-  const headings = listFragments(listLines(printedChunks.filter(isAbove), page));
+  const headings = listFragments(listLines(outerChunks.filter(isAbove), page));
   const isInOneColumn = ({left, right}) => findInterval(grid.xs, left) === findInterval(grid.xs, right);
-  return printedChunks.some(isOuterCell) || (headings.length >= Math.max(grid.xs.length - 2, 2) && headings.every(isInOneColumn));
+  if (headings.length < Math.max(grid.xs.length - 2, 2) || !headings.every(isInOneColumn) || headings.every(({text}) => /\p{L}: \S/u.test(text))) return false;
+  const firstRow = listFragments(listLines(innerChunks.filter((chunk) => getCenter(chunk)[1] < grid.ys[1].min), page));
+  const fillsColumns = (fragments) => grid.xs.slice(2).every((_, index) => fragments.some(({left}) => findInterval(grid.xs, left) === index + 1));
+  return fillsColumns(headings) || !fillsColumns(firstRow) || firstRow.some(isValue);
+}
+
+// Returns the `table`, which is also a box with an `order`, and the set of its `chunks`. Returns null
+// if `grid` encloses no table, or only a part of one.
+function readGrid(grid, chunks, grids, page) {
+  const isInside = (box, chunk) => containsPoint(box, getCenter(chunk));
+  const innerChunks = chunks.filter((chunk) => isInside(grid, chunk));
+  if (innerChunks.length < 2) return null;
+  // A spreadsheet paints tables side by side row by row.
+  const sharesRows = ({ys}) => ys.filter((border) => grid.ys.some(({min}) => Math.abs(border.min - min) < MAX_RULE_GAP)).length > 1;
+  const neighborGrids = grids.filter((other) => sharesRows(other) && !overlapsHorizontally(other, grid));
+  const outerChunks = chunks.filter((chunk) => !chunk.isOverlay && ![grid, ...neighborGrids].some((box) => isInside(box, chunk)));
+  const outerCells = listOuterCells(grid, innerChunks, outerChunks);
+  if (!areRowNotes(outerCells, grid) || hasOuterHeader(grid, innerChunks, outerChunks, page)) return null;
+  const fullGrid = outerCells.length > 0 ? appendNoteColumn(grid, outerCells) : grid;
+  const tableChunks = [...innerChunks, ...outerCells];
+  const table = buildGridTable(fullGrid, tableChunks, page);
+  const {left, top, right, bottom} = fullGrid;
+  return table && {table: {...table, left, top, right, bottom, order: innerChunks[0].order}, chunks: new Set(tableChunks)};
 }
 
 // Returns the `tables`, each also a box with an `order`, and the `chunks` outside them. A grid within another one's
@@ -177,14 +217,10 @@ export function extractGrids(chunks, rules, page) {
   const tables = [];
   let otherChunks = chunks;
   for (const grid of grids.sort((a, b) => getWidth(b) * getHeight(b) - getWidth(a) * getHeight(a))) {
-    const isInside = (chunk) => containsPoint(grid, getCenter(chunk));
-    const innerChunks = otherChunks.filter(isInside);
-    const outerChunks = otherChunks.filter((chunk) => !isInside(chunk));
-    const table = innerChunks.length > 1 && !isPartialGrid(grid, innerChunks, outerChunks, page) && buildGridTable(grid, innerChunks, page);
-    if (!table) continue;
-    const {left, top, right, bottom} = grid;
-    tables.push({...table, left, top, right, bottom, order: innerChunks[0].order});
-    otherChunks = outerChunks;
+    const result = readGrid(grid, otherChunks, grids, page);
+    if (!result) continue;
+    tables.push(result.table);
+    otherChunks = otherChunks.filter((chunk) => !result.chunks.has(chunk));
   }
   return {tables, chunks: otherChunks};
 }

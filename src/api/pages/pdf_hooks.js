@@ -114,6 +114,8 @@ function findTexCharacter(font, code) {
   font.isTexText ??= Object.keys(font.differences).some((key) => font.differences[key] === `a${key}` && !TEX_SYMBOL_CODE.test(String.fromCharCode(key)));
   const character = String.fromCharCode(code);
   if (font.isTexText) return TEX_CHARACTERS[code] ?? (code >= 128 && code < 192 ? "\ufffd" : character);
+  // Code 21 is a dash in both. T1's is as wide as a digit, unlike the sign with that code in a math font.
+  if (code === 21 && [..."0123456789"].some((digit) => font.differences[digit.charCodeAt(0)] && font.widths[digit.charCodeAt(0)] === font.widths[code])) return TEX_CHARACTERS[code];
   return code === 136 ? "•" : TEX_COMMON_CODE.test(character) ? character : "\ufffd";
 }
 

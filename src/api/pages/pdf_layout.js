@@ -138,16 +138,23 @@ function listCurrentHeadings({rows}, nextRows) {
   return rows.filter((row) => headings.includes(row));
 }
 
-// A page break can split a row. Returns whether `row`, the first of a page, is the rest of `previousRow`. Both then get
-// the whole text if a sentence continues, and otherwise a mark.
-function joinSplitRow(row, previousRow) {
+// A page break can split a row. If `row`, the first of a page, may be the rest of the last of `previousRows`, both get
+// the whole text if each cell continues a sentence, and otherwise a mark. Returns whether `row` is known to continue the table.
+function joinSplitRow(row, previousRows) {
   const {texts} = row;
+  const previousRow = previousRows.at(-1);
   // Lower case proves nothing in a column whose cells start with it.
   const continuesSentence = (text, index) => /^\p{Ll}[\p{L},]*( |[.,;]?$)/u.test(text) && /^\p{Lu}/u.test(previousRow.texts[index]);
   const hasOnlyRemainders = texts.every((text, index) => !text || (!isValue({text}) && /\p{L}\S* \S*\p{L}/u.test(previousRow.texts[index] ?? "")));
   if (!hasOnlyRemainders || texts.length !== previousRow.texts.length || (texts[0] && !continuesSentence(texts[0], 0))) return false;
   if (texts.every(Boolean) && !texts.every(continuesSentence)) return false;
-  if (texts.some(continuesSentence)) row.texts = previousRow.texts = texts.map((text, index) => `${previousRow.texts[index]} ${text}`.trim());
+  const filledIndexes = [...texts.keys()].filter((index) => texts[index]);
+  // Only a table with a grid has `widths`.
+  const endsEarly = (index) => previousRow.widths?.[index]?.free > row.widths?.[index]?.firstWord;
+  const isWrapped = (index) => continuesSentence(texts[index], index) && !endsEarly(index);
+  const isWholeRow = filledIndexes.length > 1 && filledIndexes.some(endsEarly) && !filledIndexes.some(isWrapped);
+  if (isWholeRow) return previousRows.slice(1).some((other) => !other.texts[0]);
+  if (filledIndexes.every(isWrapped)) row.texts = previousRow.texts = texts.map((text, index) => `${previousRow.texts[index]} ${text}`.trim());
   else row.mark = previousRow.mark = ROWS_UNCLEAR;
   return true;
 }
@@ -160,9 +167,9 @@ export function repeatHeader(blocks, previousBlocks) {
   if (!previous || table?.columns?.length !== previous.columns.length || !table.columns.every((column, index) => overlapsHorizontally(column, previous.columns[index]))) return;
   const isRepeatedHeader = (row, index) => String(row.texts) === String(previous.rows[index]?.texts);
   const firstIndex = table.rows.findIndex((row, index) => !isRepeatedHeader(row, index));
-  const isSplit = firstIndex >= 0 && joinSplitRow(table.rows[firstIndex], previous.rows.at(-1));
+  const continuesTable = firstIndex >= 0 && joinSplitRow(table.rows[firstIndex], previous.rows);
   const startsTable = () => isHeader(table.rows[0].texts, listValueTexts([previous.rows.at(-1), ...table.rows.slice(1)])) || hasOtherUnits(table.rows[0], previous);
-  if (firstIndex === 0 && (isSplit || !startsTable())) table.rows.unshift(...listCurrentHeadings(previous, table.rows));
+  if (firstIndex === 0 && (continuesTable || !startsTable())) table.rows.unshift(...listCurrentHeadings(previous, table.rows));
 }
 
 // Returns the text of `blocks`. An empty line separates two tables, so the first row of each is its header.

@@ -15,6 +15,7 @@ const MAX_NEIGHBOR_DISTANCE = 4;
 const MAX_TABLE_HEIGHT = 25;
 const MAX_PROSE_LINE_DISTANCE = 1.7;
 const MAX_INDENTATION = 3;
+const MAX_ROW_DISTANCE = 3;
 const MAX_HEADING_OFFSET = 1.2;
 const MIN_WRAPPED_LINE_WIDTH = 5;
 // Of a wide gap between words to the usual one beside it.
@@ -57,9 +58,18 @@ function isSection([heading, ...body]) {
   return Boolean(body[0].chunks[0].table) || (isProse(body.slice(0, 1)) && getFontKey(body[0].chunks[0]) !== getFontKey(heading.chunks[0]));
 }
 
+// Whether `chunks` end directly above `first`, with a row of a table that has cells to the left of `first` and in its column.
+function followsTableRow(chunks, first) {
+  const lines = groupByBaseline(chunks.filter(({baseline}) => baseline < first.baseline));
+  const isLeft = ({right}) => right < first.left;
+  const isRight = ({left}) => left > first.left - first.size;
+  const endsTable = (line, index) => !line.chunks.every((chunk) => !chunk.table && (isLeft(chunk) || isRight(chunk))) || (lines[index + 1] ?? first).baseline - line.baseline > MAX_ROW_DISTANCE * first.size;
+  return lines.slice(lines.findLastIndex(endsTable) + 1).some((line) => line.chunks.some(isLeft) && line.chunks.some(isRight));
+}
+
 // Whether the content moves from the bottom of a column of text to the top of the next at `index`. A table that is
 // painted column by column does so too, but its cells are short and share their baselines. A short column
-// counts only if it has a heading beside that of the next.
+// counts only if it has a heading beside that of the next, and no row of a table above it.
 function startsColumn(chunks, index, flowStart) {
   const [previous, first] = [chunks[index - 1], chunks[index]];
   const rise = (previous.baseline - first.baseline) / first.size;
@@ -70,7 +80,8 @@ function startsColumn(chunks, index, flowStart) {
   while (end < chunks.length && chunks[end].left > gutter) ++end;
   const [leftLines, rightLines] = [chunks.slice(start, index), chunks.slice(index, end)].map(groupByBaseline);
   const headingIndex = leftLines.findIndex(({baseline}) => Math.abs(baseline - first.baseline) < MAX_HEADING_OFFSET * first.size);
-  if (headingIndex >= 0 && rightLines[0]?.chunks[0] === first && isSection(leftLines.slice(headingIndex)) && isSection(rightLines)) return true;
+  const areSections = headingIndex >= 0 && rightLines[0]?.chunks[0] === first && isSection(leftLines.slice(headingIndex)) && isSection(rightLines);
+  if (areSections && (previous.table || !followsTableRow(chunks.slice(flowStart, start), first))) return true;
   if (rise < 0.5 * MIN_COLUMN_LINE_COUNT || leftLines.length < MIN_COLUMN_LINE_COUNT || rightLines.length < 3) return false;
   const hasPartner = ({baseline, size}) => leftLines.some((line) => Math.abs(line.baseline - baseline) < MAX_BASELINE_OFFSET * size);
   return (isProse(leftLines) && isProse(rightLines)) || rightLines.filter(hasPartner).length < 0.9 * rightLines.length;

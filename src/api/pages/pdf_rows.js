@@ -21,10 +21,14 @@ const measureDistance = (above, below) => (below.baseline - above.baseline) / Ma
 const listFragments = (lines) => lines.flatMap(({fragments}) => fragments);
 const isOneWord = ({glyphs}) => !glyphs.some(({isSeparator}) => isSeparator);
 
+// Returns the `freeWidth` of the line above in which the first word of `fragment` would certainly have fitted.
+export function measureFirstWord({glyphs, left, right, size}) {
+  return (glyphs.find(({isSeparator}) => isSeparator)?.left ?? right) - left + 2 * size;
+}
+
 // Whether `below` is another item in a cell with borders: its first word would have fitted beside `above`.
 function startsItem(above, below) {
-  const wordEnd = below.glyphs.find(({isSeparator}) => isSeparator)?.left ?? below.right;
-  return !above.spansColumns && above.freeWidth > wordEnd - below.left + 2 * below.size && below.baseline > above.baseline + 1 && !continuesPhrase(above, below) && !isValue(below) && !/[\d:;.]$/.test(above.text);
+  return !above.spansColumns && above.freeWidth > measureFirstWord(below) && below.baseline > above.baseline + 1 && !continuesPhrase(above, below) && !isValue(below) && !/[\d:;.]$/.test(above.text);
 }
 
 export function createRow(lines, isUnclear = false) {
@@ -56,7 +60,10 @@ export function formatCells(cells) {
   const counts = cells.filter((fragments, index) => isValueList(fragments) || index === 0).map(countItems).filter((count) => count > 1);
   const loneValues = cells.filter((fragments) => fragments.length === 1 && isValue(fragments[0]) && !fragments[0].spansRows).flat();
   const laterItems = cells.flatMap((fragments) => fragments.filter((fragment, index) => index > 0 && startsItem(fragments[index - 1], fragment)));
-  const hasValueOfOneItem = laterItems.some((item) => loneValues.some(({baseline}) => Math.abs(baseline - item.baseline) < 1));
+  // A row that is aligned at its bottom or middle has all its single lines on one baseline.
+  const singleLines = cells.filter((fragments) => fragments.length === 1 && !fragments[0].spansRows).flat();
+  const isRowAligned = singleLines.some((fragment) => !isValue(fragment)) && singleLines.every(({baseline}) => Math.abs(baseline - singleLines[0].baseline) < 1);
+  const hasValueOfOneItem = !isRowAligned && laterItems.some((item) => loneValues.some(({baseline}) => Math.abs(baseline - item.baseline) < 1));
   const isUnclear = hasValueOfOneItem || (isList && (new Set(counts).size > 1 || (countItems(cells[0]) > 1 && loneValues.length > 0)));
   return {texts: cells.map((fragments) => joinCellLines(fragments, isList, loneValues.length > 0)), isUnclear};
 }
