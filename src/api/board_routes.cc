@@ -35,6 +35,7 @@ Json FormatPendingBoard(const AdmissionPolicy& policy, const station::ReportingB
           {"serial", board.serial},
           {"address", board.address},
           {"certificate", station::FormatCertificate(*board.certificate)},
+          {"error", FormatOptionalText(board.error)},
           {"default_device", slot.IsOk() ? Json(*slot) : Json()},
           {"excluded_from_device", FormatOptional(policy.FindExcludedSlot(board.serial))}};
 }

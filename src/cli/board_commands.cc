@@ -53,6 +53,11 @@ Status PrintBoards(client::StationClient& client) {
                     slot.is_null() ? "" : "was excluded from slot " + slot.dump()});
   }
   fmt::print("{}", rows.size() > 1 ? client::FormatTable(rows) : "No board is pending.\n");
+  for (const Json& board : boards.at("pending")) {
+    if (GetMember(board, "error").is_null()) continue;
+    fmt::print("Board {} cannot become a node: {}\n", client::GetText(board, "serial"),
+               client::GetText(board, "error"));
+  }
   return {};
 }
 

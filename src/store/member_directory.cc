@@ -1,6 +1,8 @@
 #include "store/member_directory.h"
 
+#include <fcntl.h>
 #include <sys/statvfs.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -158,6 +160,10 @@ void MemberDirectory::RotateLogFile() const {
 uint64_t MemberDirectory::GetFreeBytes() const {
   struct statvfs volume {};
   if (statvfs(root_.c_str(), &volume) != 0 || (volume.f_flag & ST_RDONLY) != 0) return 0;
+  // After an error, ext4 of recent kernels refuses writes without setting ST_RDONLY.
+  const int descriptor = open(GetLogFile().c_str(), O_WRONLY | O_CLOEXEC);
+  if (descriptor < 0 && (errno == EROFS || errno == EIO)) return 0;
+  if (descriptor >= 0) close(descriptor);
   return uint64_t{volume.f_bavail} * volume.f_frsize;
 }
 

@@ -32,6 +32,10 @@ CARD_SCRIPTS = {
     # A node would free the space of its disk cache.
     "full": """mount -t tmpfs -o size=32m card "$0"; cp -a . "$0"; rm -rf "$0"/data/*/disk-cache
         ! cat /dev/zero > "$0"/filler""",
+    # Writes fail, but a recent kernel still reports the mount as writable.
+    "ext4-error": """truncate -s 1G "$0".img; mkfs.ext4 -qF -J size=4 -d "$0" "$0".img
+        mount -o loop,errors=remount-ro "$0".img "$0"
+        echo test > /sys/fs/ext4/$(basename $(findmnt -no SOURCE "$0"))/trigger_fs_error""",
 }
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")

@@ -1,9 +1,11 @@
 """A board keeps its data across a boot, and keeps serving with a full or read-only card."""
 
+import shutil
+import subprocess
 from contextlib import suppress
 
 import pytest
-from board_network import UPDATE, requires_root
+from board_network import APPROVAL, UPDATE, requires_root
 
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
@@ -56,3 +58,37 @@ def test_boot_keeps_the_disk_cache_and_an_unwritable_card_stops_no_board_and_no_
         network.wait_for_states()
         network.check_answer()
         network.edit_spec(f"thread_count = {index}\n", "")
+
+
+def check_spare_is_refused(network, card_state, error):
+    spare = network.add_board("spare").switch_on()
+    network.wait_for_pending("spare")
+    spare.switch_on(card_state)
+    wait_until(lambda: network.fetch_boards()["pending"][0].get("error"), "the spare has an error")
+    for command in ((*APPROVAL, 0), ("board", "spare", "spare", "--yes")):
+        with pytest.raises(LoadToolError, match=f"board spare .*{error}.*replace its card"):
+            network.run_on_station(*command)
+    assert error in network.run_on_station("board", "list")
+    return spare
+
+
+def test_spare_with_a_full_card_is_refused_until_it_has_space(network):
+    network.set_up_minimal_station(1)
+    spare = check_spare_is_refused(network, "full", "free bytes")
+    spare.switch_on()
+    wait_until(lambda: not network.fetch_boards()["pending"][0]["error"], "the spare has no error")
+    network.run_on_station("board", "approve", "spare", "--device", 0, "--yes")
+    spare.wait_for_log("in use as device-0")
+
+
+def test_ext4_error_is_detected_on_a_voter_and_on_a_spare(network):
+    if not shutil.which("mkfs.ext4") or subprocess.run(["losetup", "--find"]).returncode != 0:
+        pytest.skip("the card needs mkfs.ext4 and a loop device")
+    board = network.set_up_minimal_station(3)[2]
+    check_spare_is_refused(network, "ext4-error", "Read-only file system")
+    board.switch_off()
+    network.wait_for_states({"coordinator-2": "unavailable"})
+    log_size = len(board.read_log())
+    board.switch_on("ext4-error")
+    # Without this state, the leader replaces the intact member by a copy that cannot be written.
+    wait_until(lambda: "lacks space" in board.read_log()[log_size:], "the voter reports its card")

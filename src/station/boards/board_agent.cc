@@ -110,7 +110,8 @@ class BoardAgent {
       exit_count_ = 0;
     }
     report_.set_is_coordinator_replaced(now < suspension_end_time_);
-    const std::string& error = address_error_.empty() ? exit_error_ : address_error_;
+    std::string error = address_error_.empty() ? exit_error_ : address_error_;
+    if (report_.nodes().empty()) error = directory_.CheckWritableSpace().GetMessage();
     if (error != report_.error()) {
       report_.set_error(error);
       for (auto& [host, server] : servers_) server.report_time = {};
@@ -183,6 +184,7 @@ class BoardAgent {
       server.report_time = {};
     }
     if (report_.nodes().empty()) {
+      report_.set_error(directory_.CheckWritableSpace().GetMessage());
       ReportEtcdVersion();
       spdlog::info("board {} is blank, and searches for a station", report_.serial());
     }

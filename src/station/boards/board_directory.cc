@@ -19,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kFilesDigestFileName = ".digest";
+constexpr uint64_t kMinInstallationBytes = 1 << 20;
 
 Status RemoveTree(const fs::path& path) {
   std::error_code error;
@@ -224,6 +225,15 @@ Status BoardDirectory::CheckWriteAccess(
   CODEDLM_RETURN_IF_ERROR(CheckDirectoryAccess(path_));
   for (const proto::NodeFiles& files : nodes) CODEDLM_RETURN_IF_ERROR(CheckNewDataDirectory(files));
   return {};
+}
+
+Status BoardDirectory::CheckWritableSpace() const {
+  // Unlike access(), this also fails once ext4 has stopped all writes after an error.
+  CODEDLM_RETURN_IF_ERROR(File::OpenForUpdate(GetRootCaFile()).GetStatus());
+  std::error_code error;
+  if (fs::space(path_, error).available >= kMinInstallationBytes) return {};
+  return MakeError(StatusCode::kResourceExhausted, "{} has fewer than {} free bytes",
+                   path_.string(), kMinInstallationBytes);
 }
 
 // A device would serve from memory there, and the update would succeed without any witness.

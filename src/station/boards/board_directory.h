@@ -37,6 +37,8 @@ class BoardDirectory {
   // Fails if the board's directory is read-only, or if one of `nodes` would get another data
   // directory that it cannot write. Creates such a directory.
   Status CheckWriteAccess(const google::protobuf::RepeatedPtrField<proto::NodeFiles>& nodes) const;
+  // Fails if a blank board could not store a node's files. Writes nothing, so it causes no wear.
+  Status CheckWritableSpace() const;
   // Each of these takes full effect or none, also after a power loss. The node must not be running.
   // A node that is new on this board starts with an empty data directory, and any other keeps its
   // data. A removed node's data is erased, because a coordinator's has secrets and users' requests.

@@ -58,7 +58,13 @@ bool HasBoardName(const ReportingBoard& board, std::string_view name) {
 Result<ReportingBoard> FindBoard(const std::vector<ReportingBoard>& boards, std::string_view name) {
   std::vector<ReportingBoard> matches = boards;
   std::erase_if(matches, [&](const auto& board) { return !HasBoardName(board, name); });
-  if (matches.size() == 1) return matches[0];
+  if (matches.size() == 1) {
+    if (matches[0].error.empty()) return matches[0];
+    return MakeError(StatusCode::kConflict,
+                     "board {} at {} cannot become a node: {}; replace its card, or use another "
+                     "board",
+                     matches[0].serial, matches[0].address, matches[0].error);
+  }
   if (matches.empty()) {
     std::string serials;
     for (const ReportingBoard& board : boards) serials += " " + board.serial;

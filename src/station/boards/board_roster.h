@@ -60,7 +60,7 @@ class BoardRoster {
 
 // Whether `name` is the board's serial number or its id, in either case.
 bool HasBoardName(const ReportingBoard& board, std::string_view name);
-// Fails unless exactly one of `boards` has `name`.
+// Fails unless exactly one of `boards` has `name`, or if that one reports an error.
 Result<ReportingBoard> FindBoard(const std::vector<ReportingBoard>& boards, std::string_view name);
 
 // Returns the board with the latest generation of each node of `spec`, in the order of the nodes.
