@@ -76,12 +76,16 @@ Json FormatBoards(const BoardService& service) {
   AdmissionPolicy policy = service.GetPolicy();
   Json body = {{"accepts_boards", service.AcceptsBoards()}, {"pending", Json::array()}};
   const auto add_node = [&](const station::NodeName& node, std::string_view state) {
-    body["nodes"].push_back({{"role", net::GetRoleName(node.role)},
-                             {"id", node.id},
-                             {"state", state},
-                             {"generation", policy.GetGeneration(node)},
-                             {"issued_generation", service.GetIssuedGeneration(policy, node)},
-                             {"serial", FormatOptionalText(policy.GetSerial(node))}});
+    const uint32_t reinstatement_count =
+        node.role == net::NodeRole::kDevice ? policy.status.slots[node.id].reinstatement_count : 0;
+    body["nodes"].push_back(
+        {{"role", net::GetRoleName(node.role)},
+         {"id", node.id},
+         {"state", state},
+         {"generation", policy.GetGeneration(node)},
+         {"certificate_generation", policy.GetGeneration(node) - reinstatement_count},
+         {"issued_generation", service.GetIssuedGeneration(policy, node)},
+         {"serial", FormatOptionalText(policy.GetSerial(node))}});
   };
   for (uint32_t id = 0; const coordinator::CoordinatorReport& report : policy.status.coordinators) {
     add_node({net::NodeRole::kCoordinator, id++},

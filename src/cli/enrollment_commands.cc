@@ -109,11 +109,13 @@ Status CheckGenerations(const station::StationDirectory& directory, const Json& 
         entry.at("id")};
     if (selected_node ? *selected_node != node : !entry.at("serial").is_null()) continue;
     CODEDLM_ASSIGN_OR_RETURN(const uint32_t generation, directory.ReadIssuedGeneration(node));
-    if (generation >= entry.at("generation")) continue;
+    // A reinstated device keeps its certificate. Version 0.5.0 does not report this number.
+    const uint32_t valid_generation = entry.value("certificate_generation", uint32_t{0});
+    if (generation >= valid_generation) continue;
     return MakeError(StatusCode::kConflict,
                      "the station has generation {} of {}, and this directory has the revoked "
                      "generation {}. Use its current copy, or run `codedlm replace --{} {}`",
-                     entry.at("generation").dump(), station::FormatNodeName(node), generation,
+                     valid_generation, station::FormatNodeName(node), generation,
                      net::GetRoleName(node.role), node.id);
   }
   return {};

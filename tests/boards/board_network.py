@@ -139,11 +139,11 @@ class Board:
         self.switch_off()
         shutil.move(self.directory, f"{self.directory}-erased")
 
-    def start_lying(self):
+    def start_lying(self, config_file="device/device.toml", data_directory="data/device"):
         fault = {"lie": {"mode": "off_by_one", "scope": "all", "probability": 1.0, "seed": 1}}
-        (self.directory / "data/device/fault.json").write_text(json.dumps(fault))
+        (self.directory / data_directory / "fault.json").write_text(json.dumps(fault))
         program = get_binary_path().with_name("codedlm-faulty-device")
-        self.start_program(program, "--config", self.directory / "device/device.toml")
+        self.start_program(program, "--config", self.directory / config_file)
 
     def list_addresses(self):
         links = json.loads(

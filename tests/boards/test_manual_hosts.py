@@ -3,7 +3,15 @@
 import shutil
 
 import pytest
-from board_network import BACKUP, COORDINATOR_HOSTS, ONE_DEVICE, STATION, UPDATE, requires_root
+from board_network import (
+    BACKUP,
+    COORDINATOR_HOSTS,
+    ONE_DEVICE,
+    SMALL_CODE,
+    STATION,
+    UPDATE,
+    requires_root,
+)
 from test_certificates import fetch_expiry_time
 
 from clock_offset import make_clock_launcher
@@ -226,6 +234,28 @@ def test_enroll_in_a_backup_writes_no_revoked_generation(network):
         with pytest.raises(LoadToolError, match=r"generation 1 of device-0.*replace --device 0"):
             network.run_codedlm("enroll", *selection, "--directory", BACKUP)
         network.run_on_station("enroll", *selection)
+
+
+def test_enroll_accepts_the_certificate_of_a_reinstated_device(network):
+    network.create_station(*SMALL_CODE, *RELATIVE_DATA, *RELATIVE_DEVICE_DATA, coordinator_count=1)
+    network.run_on_station("enroll")
+    network.install_node(network.add_board("manual", COORDINATOR_HOSTS[0]), "coordinator", 0)
+    hosts = [network.add_board("manual") for _ in range(4)]
+    for slot, host in enumerate(hosts):
+        network.install_node(host, "device", slot)
+    network.wait_for_states()
+    hosts[1].start_lying("device.toml", "data")
+
+    def is_excluded_after_answer():
+        network.check_answer()
+        return network.connect_client().fetch_json("/v1/status")["exclusions"]
+
+    wait_until(is_excluded_after_answer, "device 1 is excluded")
+    network.install_node(hosts[1], "device", 1)
+    network.run_on_station("board", "reinstate", "--device", 1, "--reason", "it had overheated")
+    assert "device-1 (generation 0)" in network.run_on_station("enroll")
+    network.install_node(hosts[1], "device", 1)
+    network.wait_for_states()
 
 
 @pytest.mark.xfail(
