@@ -253,9 +253,22 @@ Result<std::string> FailoverCall::ReadStreamBytes() {
     return MakeError(StatusCode::kUnavailable, "{}: the stream ended without an outcome",
                      net::FormatServerUrl(route_.GetUrl()));
   }
+  return bytes;
+}
+
+void FailoverCall::RecordSuccess() {
   failure_count_ = 0;
   route_.RecordSuccess();
-  return bytes;
+}
+
+Status FailoverCall::CheckHomeRefusal(const Json& chunk) const {
+  const Json& error = GetMember(chunk, "error");
+  if (!is_known_at_peer_ || route_.GetPeer() != nullptr ||
+      GetMember(error, "code") != "request_refused") {
+    return {};
+  }
+  return MakeError(StatusCode::kUnavailable, "{}: {}", net::FormatServerUrl(route_.GetUrl()),
+                   FormatJson(GetMember(error, "message")));
 }
 
 Status FailoverCall::ReadEvents(const std::function<void(const StreamEvent&)>& on_event) {
@@ -268,11 +281,14 @@ Status FailoverCall::ReadEvents(const std::function<void(const StreamEvent&)>& o
     CODEDLM_ASSIGN_OR_RETURN(auto events, parser.ParseBytes(bytes));
     for (StreamEvent& event : events) {
       if (event.is_comment) {
+        RecordSuccess();
         CODEDLM_RETURN_IF_ERROR(HandleComment(event, on_event));
         continue;
       }
       CODEDLM_ASSIGN_OR_RETURN(const Json chunk,
                                ParseJsonObject(event.data == kDoneEventData ? "{}" : event.data));
+      CODEDLM_RETURN_IF_ERROR(CheckHomeRefusal(chunk));
+      RecordSuccess();
       event.is_last = IsLastEvent(event, chunk);
       if (event.is_last) {
         std::for_each(held_events.begin(), held_events.end(), on_event);

@@ -65,6 +65,10 @@ class FailoverCall {
   Status HandleComment(const StreamEvent& comment,
                        const std::function<void(const StreamEvent&)>& on_event);
   Result<std::string> ReadStreamBytes();
+  void RecordSuccess();
+  // Fails with kUnavailable if `chunk` refuses the home station's copy of a request that a peer has
+  // served, because the peer's copy may go on.
+  Status CheckHomeRefusal(const Json& chunk) const;
   // Succeeds once the stream has ended with an outcome.
   Status ReadEvents(const std::function<void(const StreamEvent&)>& on_event);
   bool IsWorthRetrying(const net::HttpResponse& response) const;

@@ -7,10 +7,11 @@ import time
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import openai
 import pytest
 
 from api_support import start_proxy
-from diverging_streams import format_first_stream, format_resumed_stream
+from diverging_streams import format_first_stream, format_refused_stream, format_resumed_stream
 from load_tool.api_client import ApiClient
 from load_tool.station import get_binary_path
 
@@ -83,7 +84,15 @@ def test_proxy_cancels_a_request_at_the_station_that_streamed_it_last():
         assert client.delete("/requests/first", cast_to=object) == {"station": "home"}
 
 
-def test_refused_home_copy_does_not_end_a_stream_that_a_peer_has():
+@pytest.mark.parametrize(
+    "refusal",
+    [
+        (400, {"error": {"message": "Last-Event-ID exceeds the answer's tokens"}}),
+        (200, format_refused_stream()),
+    ],
+    ids=["status", "event"],
+)
+def test_refused_home_copy_does_not_end_a_stream_that_a_peer_has(refusal):
     has_peer_streamed, has_home_refused = threading.Event(), threading.Event()
 
     def respond_at_peer(*_):
@@ -100,7 +109,7 @@ def test_refused_home_copy_does_not_end_a_stream_that_a_peer_has():
         if not has_peer_streamed.is_set():
             return UNAVAILABLE
         has_home_refused.set()
-        return 400, {"error": {"message": "Last-Event-ID exceeds the answer's tokens"}}
+        return refusal
 
     with (
         start_scripted_station(respond_at_peer) as peer_url,
@@ -109,6 +118,28 @@ def test_refused_home_copy_does_not_end_a_stream_that_a_peer_has():
     ):
         stream = client.chat.completions.create(model="any", messages=[], stream=True)
         assert [chunk.choices[0].delta.content for chunk in stream] == ["a", "b"]
+
+
+@pytest.mark.parametrize("has_peer_served", [False, True])
+def test_home_refusal_ends_a_stream_that_no_peer_resumes(has_peer_served):
+    peer_responses = [(200, ": running\n")] if has_peer_served else []
+
+    def respond_at_peer(*_):
+        return peer_responses.pop() if peer_responses else UNAVAILABLE
+
+    def respond_at_home(method, *_):
+        if method == "POST":
+            return 200, format_first_stream()
+        return UNAVAILABLE if peer_responses else (200, format_refused_stream())
+
+    with (
+        start_scripted_station(respond_at_peer) as peer_url,
+        start_scripted_station(respond_at_home, peer_url) as home_url,
+        start_proxy(ApiClient(home_url, "key"), "--retry-seconds=1") as client,
+        pytest.raises(openai.APIError) as error,
+    ):
+        list(client.chat.completions.create(model="any", messages=[], stream=True))
+    assert error.value.code == ("stream_lost" if has_peer_served else "request_refused")
 
 
 def test_proxy_waits_beyond_its_retry_time_for_a_copy_that_catches_up():

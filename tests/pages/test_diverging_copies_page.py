@@ -6,7 +6,7 @@ import pytest
 from page_support import ask_question, open_page
 from playwright.sync_api import expect
 
-from diverging_streams import format_first_stream, format_resumed_stream
+from diverging_streams import format_first_stream, format_refused_stream, format_resumed_stream
 
 
 @pytest.mark.parametrize(("resumed_ids", "text"), [([1, 2, 3], "ab"), ([1, 7, 3], "a")])
@@ -33,7 +33,14 @@ def peer_url():
         yield f"http://127.0.0.1:{reserved_socket.getsockname()[1]}"
 
 
-def test_refused_home_copy_does_not_end_a_stream_that_a_peer_has(page, shared_station, peer_url):
+@pytest.mark.parametrize(
+    "refusal",
+    [{"status": 400, "json": {"error": {"message": "too few"}}}, {"body": format_refused_stream()}],
+    ids=["status", "event"],
+)
+def test_refused_home_copy_does_not_end_a_stream_that_a_peer_has(
+    page, shared_station, peer_url, refusal
+):
     peers = {"peers": [{"name": "peer", "urls": [peer_url], "accepts_key": True}]}
     headers = {"Content-Type": "text/event-stream", "X-Request-Id": "first"}
     headers |= {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
@@ -47,7 +54,7 @@ def test_refused_home_copy_does_not_end_a_stream_that_a_peer_has(page, shared_st
             route.fulfill(headers=headers, body=peer_bodies.pop(0))
         elif not is_at_peer and has_peer_streamed:
             home_refusals.append(route.request.url)
-            route.fulfill(status=400, headers=headers, json={"error": {"message": "too few"}})
+            route.fulfill(headers=headers, **refusal)
         else:
             route.abort()
 

@@ -19,3 +19,9 @@ def format_first_stream():
 def format_resumed_stream(token_ids):
     """It ends the answer with the text "b"."""
     return _format_stream(token_ids, "b", "stop") + "data: [DONE]\n\n"
+
+
+def format_refused_stream():
+    """A refused copy sends no continuation."""
+    error = {"error": {"code": "request_refused", "message": "the request was refused"}}
+    return f"event: error\ndata: {json.dumps(error)}\n\n"

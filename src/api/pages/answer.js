@@ -63,9 +63,10 @@ function applyComment(turn, comment) {
   }
 }
 
-function applyEvent(turn, {id, data}) {
+function applyEvent(turn, {id, data}, onError) {
   const {error, choices, seed, computed_at} = JSON.parse(data);
   if (error) {
+    onError(error);
     Object.assign(turn, {outcome: "incomplete", notice: error.message});
     return;
   }
@@ -78,7 +79,7 @@ function applyEvent(turn, {id, data}) {
 }
 
 // Returns when the turn has an outcome, and throws if the stream ends before that.
-async function readEvents(response, turn, onInput) {
+async function readEvents(response, turn, onError, onInput) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let partialLine = "";
   let fields = {};
@@ -91,7 +92,7 @@ async function readEvents(response, turn, onInput) {
       const separator = line.indexOf(": ");
       if (separator === 0 && !turn.outcome) applyComment(turn, line.slice(2));
       if (separator > 0) fields[line.slice(0, separator)] = line.slice(separator + 2);
-      if (line === "" && fields.data && !turn.outcome) applyEvent(turn, fields);
+      if (line === "" && fields.data && !turn.outcome) applyEvent(turn, fields, onError);
       if (line === "") fields = {};
     }
     await onInput();
@@ -140,15 +141,23 @@ async function readFromCurrentCoordinator(client, route, conversation, onChange)
   let hasCancelled = false;
   try {
     const response = await openStream(client, route, conversation, request, controller.signal);
-    route.recordSuccess();
+    // The own station's copy may have been refused, while the one at this peer goes on.
+    const formerPeerOrigin = route.isAtPeer ? undefined : request.peerOrigin;
+    const checkHomeRefusal = ({code, message}) => {
+      if (!formerPeerOrigin || code !== "request_refused") return;
+      request.peerOrigin = formerPeerOrigin;
+      throw new Error(message);
+    };
+    if (!formerPeerOrigin) route.recordSuccess();
     request.peerOrigin = route.isAtPeer ? route.origin : undefined;
     request.id = response.headers.get("X-Request-Id");
     request.audit = "pending";
     request.modelDigest = response.headers.get("X-Model-Digest");
     turn.notice = "";
     onChange();
-    await readEvents(response, turn, async () => {
+    await readEvents(response, turn, checkHomeRefusal, async () => {
       if (turn.outcome) return;
+      if (formerPeerOrigin) route.recordSuccess();
       clearTimeout(timer);
       timer = startTimer(SILENCE_TIMEOUT_MS);
       onChange();
