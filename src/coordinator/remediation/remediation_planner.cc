@@ -143,6 +143,18 @@ void AdvanceNodeTimers(Duration elapsed, uint32_t generation, bool is_present, N
   timers.present_time = is_present ? timers.present_time + elapsed : Duration();
 }
 
+// Coordinators that cannot supply the shards stall all devices that lack them.
+bool AreMostDevicesReady(const StationStatus& status) {
+  return std::ranges::count(status.devices, DeviceState::kReady, &DeviceReport::state) >
+         std::ranges::count(status.devices, DeviceState::kRebuilding, &DeviceReport::state);
+}
+
+bool CannotLoadShards(const RemediationView& view, const NodeTimers& timers) {
+  return timers.undersized_time >= GetTakeoverTimeout(view) ||
+         (timers.stalled_time >= std::max(GetTakeoverTimeout(view), view.refusal_timeout) &&
+          !timers.has_stalled_predecessor);
+}
+
 // Must precede AdvanceNodeTimers, which records the slot's generation.
 void AdvanceShardTimers(Duration elapsed, uint32_t slot, RemediationView& view) {
   const DeviceReport& report = view.status.devices[slot];
@@ -150,6 +162,7 @@ void AdvanceShardTimers(Duration elapsed, uint32_t slot, RemediationView& view) 
   if (timers.generation != view.status.slots[slot].generation) {
     timers.memory_bytes = UINT64_MAX;
     timers.undersized_time = {};
+    timers.has_stalled_predecessor = std::exchange(timers.stalled_time, {}) > Duration();
   }
   // Otherwise a device could switch the station between two codes at any rate.
   const uint64_t memory_bytes = report.board.memory_bytes.value_or(timers.memory_bytes);
@@ -162,6 +175,10 @@ void AdvanceShardTimers(Duration elapsed, uint32_t slot, RemediationView& view) 
       report.loaded_shard_count;
   timers.loading_time =
       has_loaded_shard ? view.refusal_timeout : std::max(timers.loading_time - elapsed, Duration());
+  const bool is_stalled = report.state == DeviceState::kRebuilding && !has_loaded_shard &&
+                          AreMostDevicesReady(view.status);
+  timers.stalled_time = is_stalled ? timers.stalled_time + elapsed : Duration();
+  if (report.state == DeviceState::kReady) timers.has_stalled_predecessor = false;
 }
 
 bool IsPresent(const NodeTimers& timers) { return timers.absent_time == Duration(); }
@@ -229,7 +246,7 @@ std::vector<NodeKey> ListFailedNodes(const RemediationView& view) {
       if (view.status.slots[slot].is_excluded || has_failed(view.devices[slot]))
         excluded_nodes.push_back({false, slot});
     } else if ((has_failed(view.devices[slot]) && !report.round_trip) ||
-               view.devices[slot].undersized_time >= GetTakeoverTimeout(view)) {
+               CannotLoadShards(view, view.devices[slot])) {
       nodes.push_back({false, slot});
     }
   }

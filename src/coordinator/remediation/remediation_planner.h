@@ -24,6 +24,9 @@ struct NodeTimers {
   Duration undersized_time{};          // With too little memory for its shards of the present k.
   uint32_t loaded_shard_count = 0;
   Duration loading_time{};  // For which it still counts as loading, unless it loads another shard.
+  Duration stalled_time{};  // Rebuilding without a further shard, while most devices are ready.
+  // Its predecessor was stalled, and it has not been ready yet. The cause is then not the board.
+  bool has_stalled_predecessor = false;
 };
 
 struct RemediationView {

@@ -218,6 +218,33 @@ TEST_F(RemediationPlannerTest, SpareReplacesADeviceThatIsTooSmallForItsShards) {
   EXPECT_THAT(ListFailedNodes(view_), IsEmpty());
 }
 
+TEST_F(RemediationPlannerTest, SpareReplacesADeviceThatLoadsNoShardBesideReadyOnes) {
+  SetStates(7, 8, DeviceState::kRebuilding);
+  for (uint32_t count = 1; count <= 3; ++count) {
+    view_.status.devices[7].loaded_shard_count = count;
+    Observe(5min);
+    EXPECT_THAT(ListFailedNodes(view_), IsEmpty());
+  }
+  Observe(1s);
+  EXPECT_THAT(ListFailedNodes(view_), ElementsAre(NodeKey{false, 7}));
+
+  view_.status.slots[7].generation = 1;
+  SetStates(7, 8, DeviceState::kRebuilding);
+  Observe(1h);
+  EXPECT_THAT(ListFailedNodes(view_), IsEmpty()) << "one slot must not use up all spares";
+  SetStates(7, 8, DeviceState::kReady);
+  Observe(1s);
+  SetStates(7, 8, DeviceState::kRebuilding);
+  Observe(5min);
+  EXPECT_THAT(ListFailedNodes(view_), ElementsAre(NodeKey{false, 7}));
+}
+
+TEST_F(RemediationPlannerTest, NoSpareReplacesADeviceWhileMostOthersLoadNoShardEither) {
+  SetStates(0, 6, DeviceState::kRebuilding);
+  Observe(1h);
+  EXPECT_THAT(ListFailedNodes(view_), IsEmpty());
+}
+
 TEST_F(RemediationPlannerTest, ExpectsARecoveryOnlyIfARemedyRestoresTheQuorumSoon) {
   SetStates(0, 3, DeviceState::kUnavailable);
   Observe(1s);
