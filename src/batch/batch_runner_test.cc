@@ -3,6 +3,7 @@
 #include "batch/batch_runner.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
 
@@ -55,14 +56,27 @@ class BatchRunnerTest : public coordinator::RequestLogTest {
                            {"padding", std::string(padding_size_, ' ')}}) +
                    "\r\n"});
     };
-    GetLog(id).SubmitRequest(MakeLineSpec(batch, Json::parse(body)["seed"]), key, {},
-                             [=, this, weak = std::weak_ptr(subscription)](const auto& request) {
-                               if (weak.expired()) return;
-                               if (!request.IsOk()) return on_done({429});
-                               *weak.lock() =
-                                   GetLog(id).SubscribeToRequest((*request)->id, on_update);
-                             });
+    const coordinator::RequestSpec spec = MakeLineSpec(batch, Json::parse(body)["seed"]);
+    if (const std::optional<LineResponse> rejection = FindRejection(id, spec)) {
+      loops_[id].PostTask([=, weak = std::weak_ptr(subscription)] {
+        if (!weak.expired()) on_done(*rejection);
+      });
+      return subscription;
+    }
+    GetLog(id).SubmitRequest(
+        spec, key, {}, [=, this, weak = std::weak_ptr(subscription)](const auto& request) {
+          if (weak.expired()) return;
+          if (!request.IsOk()) return on_done({429});
+          *weak.lock() = GetLog(id).SubscribeToRequest((*request)->id, on_update);
+        });
     return subscription;
+  }
+
+  std::optional<LineResponse> FindRejection(uint32_t id, const coordinator::RequestSpec& spec) {
+    if (std::exchange(is_next_request_lost_, false)) return LineResponse{404};
+    const uint64_t token_count = spec.prompt.size() + spec.parameters.max_token_count;
+    if (GetLog(id).CheckCapacity(options_.model_digest, token_count).IsOk()) return std::nullopt;
+    return LineResponse{400, "", R"({"error":{"code":"context_length_exceeded"}})"};
   }
 
   coordinator::RequestSpec MakeLineSpec(const BatchValue& batch, uint64_t seed) const {
@@ -160,6 +174,7 @@ class BatchRunnerTest : public coordinator::RequestLogTest {
   uint32_t token_count_ = 20;
   size_t padding_size_ = 0;
   int record_count_ = 0;
+  bool is_next_request_lost_ = false;
 };
 
 TEST_F(BatchRunnerTest, EachLineHasOneRequestAndOneResultThroughRestarts) {
@@ -228,6 +243,30 @@ TEST_F(BatchRunnerTest, OutageBesideAPeerThatTakesNoLineFailsNoLine) {
   EXPECT_EQ(GetLog(2).GetStationStatus().counters.refused_requests, 5);
   SetPauseReason("");
   ExpectAllResults(batch, 5);
+}
+
+TEST_F(BatchRunnerTest, LineIsRepeatedAfterA404) {
+  is_next_request_lost_ = true;
+  ExpectAllResults(CreateBatch(1), 1);
+  EXPECT_FALSE(is_next_request_lost_);
+}
+
+// journal/bugs/lower-k-fails-batch-lines.md
+TEST_F(BatchRunnerTest, KnownIssueLineFailsWhileALowerKShortensTheRequestLimit) {
+  const auto set_request_limit = [&](uint32_t token_count) {
+    for (uint32_t id = 0; id < 3; ++id) {
+      GetLog(id).SetGeneratorModel(options_.model_digest, {.max_request_token_count = token_count},
+                                   {});
+    }
+    RunFor(5);
+  };
+  set_request_limit(token_count_);
+  const BatchValue batch = CreateBatch(1);
+  RunFor(5);
+  set_request_limit(2 * token_count_);
+  ASSERT_TRUE(RunUntil([&] { return ReadBatch(batch).state() == BatchValue::COMPLETED; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ReadBatch(batch).errors().line_count(), 0), "errors()");
+  ExpectAllResults(CreateBatch(1), 1);
 }
 
 TEST_F(BatchRunnerTest, SmallBatchOfAnotherUserDoesNotWaitForALargeOne) {
@@ -337,6 +376,16 @@ TEST_F(UpgradedBatchTest, AnswersOfAnotherModelAreComputedAgain) {
   EXPECT_FALSE(HasResult(GetValues(), batch, 1));
   SetPauseReason("");
   ExpectAllResults(batch, 2);
+}
+
+// journal/bugs/upgrade-discards-batch-results.md
+TEST_F(UpgradedBatchTest, KnownIssueResponsesAndMessagesOfAnotherModelAreKept) {
+  for (const Json& body : {Json{{"object", "response"}, {"model", "former-model"}},
+                           Json{{"type", "message"}, {"model", "former-model"}}}) {
+    const BatchValue batch = CreateStartedBatch(body);
+    ASSERT_TRUE(RunUntil([&] { return !ReadBatch(batch).model_digest().empty(); }));
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(HasResult(GetValues(), batch, 1)), "HasResult");
+  }
 }
 
 TEST_F(UpgradedBatchTest, ModelChangeBeforeTheNextResultReplacesAnswersWithoutAFingerprint) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/engine/engine_fixture.h"
 
@@ -324,6 +325,29 @@ TEST_F(EngineRoundsTest, WeightRoundsOfOverTenSecondsFinish) {
   StartJob(0, "job", MakePrompt(1, 20), 1);
   // The token needs 9 rounds, so at most one attempt may time out.
   ASSERT_TRUE(scheduler_.RunUntil([&] { return !answers_["job"].empty(); }, seconds(115)));
+  ExpectReferenceAnswers();
+}
+
+// journal/bugs/slow-round-never-ends.md
+TEST_F(EngineRoundsTest, KnownIssueDevicesThatNeedOverTenSecondsForTheFirstTileFinishNoRound) {
+  StartStation();
+  // A device keeps a round in its queue until the reply delay has passed, and still answers pings.
+  const auto run_with_delay = [&](std::chrono::microseconds delay) {
+    engines_[0]->filter.should_drop = [this, delay](uint32_t slot, const Frame& frame) {
+      proto::CoordinatorMessage message;
+      if (!message.ParseFromString(frame.header) || !message.round().has_weights()) return false;
+      message.mutable_round()->set_reply_delay_microseconds(delay.count());
+      message.mutable_round()->set_reply_microseconds(1);  // Only a paced round is delayed.
+      Frame delayed = frame;
+      delayed.header = message.SerializeAsString();
+      engines_[0]->devices->SendFrame(slot, std::move(delayed));
+      return true;
+    };
+    return scheduler_.RunUntil([&] { return !answers_["job"].empty(); }, seconds(120));
+  };
+  StartJob(0, "job", MakePrompt(1, 4), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_with_delay(seconds(11))), "run_with_delay");
+  EXPECT_TRUE(run_with_delay(seconds(9)));
   ExpectReferenceAnswers();
 }
 

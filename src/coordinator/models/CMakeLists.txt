@@ -1,2 +1,3 @@
 codedlm_add_module(models
-  DEPENDS codedlm_disk_cache codedlm_log codedlm_model codedlm_remediation codedlm_state codedlm_text)
+  DEPENDS codedlm_disk_cache codedlm_log codedlm_model codedlm_remediation codedlm_state codedlm_text
+  TEST_DEPENDS codedlm_fakes codedlm_sampling)

@@ -22,7 +22,7 @@ struct FakeEngine final : GeneratorListener {
   void OnTokens(std::vector<GeneratedToken> tokens) override {
     for (GeneratedToken& token : tokens) {
       token.producer_mask = is_delegating ? 0 : 1U << id | helper_mask;
-      if (is_delegating) token.station_name = "peer";
+      if (is_delegating) token.station_name = peer_name;
       if (token.answer_index == wrong_answer_index) token.token ^= 1;
     }
     log->OnTokens(std::move(tokens));
@@ -72,6 +72,7 @@ struct FakeEngine final : GeneratorListener {
   bool is_stuck = false;
   bool has_wrong_replays = false;
   bool is_delegating = false;
+  std::string peer_name = "peer";
   uint32_t helper_mask = 0;
   std::optional<uint32_t> wrong_answer_index;
 };

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/audit/audit_fixture.h"
 #include "coordinator/control/audit/audit_writes.h"
@@ -112,6 +113,26 @@ TEST_F(AuditorTest, PeerStaysInQuarantineUntilItsReleaseAndEarlierAnswersDoNotRe
   AwaitAudit(submit_wrong_answer());
   RunFor(1);
   EXPECT_TRUE(is_quarantined());
+}
+
+// journal/bugs/faulty-peer-keeps-getting-jobs.md
+TEST_F(AuditorTest, KnownIssueWrongAnswerOfTwoStationsBlamesNeither) {
+  StartAuditingStation();
+  for (auto& engine : engines_) engine.is_delegating = true;
+  const std::string id = SubmitRequest(0, MakeSpec(300));
+  const Stream& stream = OpenStream(2, id);
+  ASSERT_TRUE(RunUntil([&] { return !stream.tokens.empty(); }));
+  for (auto& engine : engines_) {
+    engine.peer_name = "faulty";
+    engine.wrong_answer_index = 290;
+  }
+  const RequestRecord request = AwaitAudit(id);
+  ASSERT_EQ(request.audit.state, AuditState::kFailed);
+  ASSERT_THAT(request.station_names, ::testing::ElementsAre("peer", "faulty"));
+  RunFor(1);
+  const AuditLedger& ledger = GetLog(2).GetAuditLedger();
+  EXPECT_FALSE(ledger.IsPeerQuarantined("peer"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ledger.IsPeerQuarantined("faulty")), "IsPeerQuarantined");
 }
 
 }  // namespace

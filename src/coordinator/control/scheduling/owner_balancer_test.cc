@@ -2,6 +2,7 @@
 // times depend on the protocol only.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
 
@@ -169,6 +170,30 @@ TEST_F(OwnerBalancerTest, RecomputationsAndPausedBackgroundRequestsDoNotStopTheM
   GetGenerator(0).status.prefilling_jobs = {{paused_id, 0, 3},
                                             {recomputed_id, 0, 500, 0, /*has_turn=*/true}};
   StartReplica(2);
+  RunFor(20);
+  EXPECT_EQ(CountJobs()[2], 4);
+}
+
+// journal/bugs/recomputations-are-not-balanced.md
+TEST_F(OwnerBalancerTest, KnownIssueWaitingRecomputationsDoNotMoveToAnIdleOwner) {
+  StartStation();
+  KillReplica(2);
+  RunFor(3);
+  StartAnswers(12, 20'000);
+  // An engine reports the standby of each session that is not decoding as stale.
+  for (const uint32_t id : {0, 1}) {
+    FakeGenerator& generator = GetGenerator(id);
+    generator.is_prefilling = true;
+    for (const auto& [request_id, job] : generator.jobs)
+      generator.status.stale_standby_request_ids.insert(request_id);
+  }
+  StartReplica(2);
+  RunFor(40);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(CountJobs()[2], 0), "CountJobs");
+  for (const uint32_t id : {0, 1}) {
+    GetGenerator(id).is_prefilling = false;
+    GetGenerator(id).status.stale_standby_request_ids.clear();
+  }
   RunFor(20);
   EXPECT_EQ(CountJobs()[2], 4);
 }
