@@ -670,6 +670,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [tokenizer-has-no-memory-check](tokenizer-has-no-memory-check.md): The tokenizer and the chat template had no memory check
 - [verify-accepts-edited-export](verify-accepts-edited-export.md): `codedlm verify` accepted an export with an edited seed, length or error
 - [faulty-peer-keeps-getting-jobs](faulty-peer-keeps-getting-jobs.md): A peer whose answers failed their audits kept getting jobs
+- [repaired-peer-keeps-wrong-cache](repaired-peer-keeps-wrong-cache.md): A repaired peer answered wrongly from its faulty coordinator's cache
 
 ## Document readers dropped what they did not know
 
@@ -718,6 +719,10 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [pdf-small-graphics-dropped](pdf-small-graphics-dropped.md): Dots, badges, dotted strikes and bitmap symbols lost their meaning
 - [pdf-split-row-loses-header](pdf-split-row-loses-header.md): A row that a page break split left the next page without a header
 - [pdf-tex-formula-changes-value](pdf-tex-formula-changes-value.md): A radical, a displayed fraction and a footnote after 10 changed their values
+- [pdf-page-break-joins-two-rows](pdf-page-break-joins-two-rows.md): A page break joined two whole rows
+- [pdf-neighbor-text-discards-grid](pdf-neighbor-text-discards-grid.md): Text near a table made the reader ignore its borders or its header
+- [pdf-radical-changes-value](pdf-radical-changes-value.md): Roots, overlines and underlines changed a formula's value
+- [documents-false-marks](documents-false-marks.md): Ordinary documents got marks, color labels and separators
 
 ## The plan differed from the boards
 

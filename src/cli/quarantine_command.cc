@@ -13,8 +13,16 @@ Status EndQuarantine(client::StationClient& client, const ReleaseOptions& option
   const std::string path =
       fmt::format("/v1/{}/{}/quarantine", options.peer_name ? "peers" : "coordinators", name);
   CODEDLM_RETURN_IF_ERROR(client.SendCommand({"DELETE", path}).GetStatus());
-  fmt::print("{} {} is not in quarantine.\n", options.peer_name ? "Peer station" : "Coordinator",
-             name);
+  if (options.peer_name) {
+    fmt::print(
+        "Peer station {} is not in quarantine. Its cache stays wrong unless its operator has "
+        "replaced the faulty coordinator, or has run 'codedlm board release --coordinator' for "
+        "it.\n",
+        name);
+  } else {
+    fmt::print("Coordinator {} is not in quarantine, and its earlier cache data is discarded.\n",
+               name);
+  }
   return {};
 }
 

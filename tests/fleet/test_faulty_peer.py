@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from audit_support import start_miscomputing
+from audit_support import restart_coordinator, start_miscomputing
 from cooperative_support import run_cooperative_command, start_cooperative, wait_for_peers
 from load_tool.checker import compute_reference_answers
 from load_tool.processes import wait_until
@@ -13,7 +13,8 @@ HOME_OPTIONS = (
     *("--coordinator-option", "min_local_job_count=0"),  # An idle peer gets a part of each burst.
 )
 BODY = {"max_tokens": 20, "ignore_eos": True, "return_token_ids": True}
-BODIES = [BODY | {"prompt": f"Plot {index}", "seed": index} for index in range(8)]
+PREFIX = "The plots by the river. " * 12  # It fills cache blocks.
+BODIES = [BODY | {"prompt": f"{PREFIX}Plot {index}", "seed": index} for index in range(8)]
 
 
 def test_faulty_peer_gets_no_jobs_until_its_release(tiny_model, tmp_path):
@@ -23,6 +24,7 @@ def test_faulty_peer_gets_no_jobs_until_its_release(tiny_model, tmp_path):
         start_station(tiny_model, directory / "stations/north", HOME_OPTIONS) as north,
     ):
         run_cooperative_command(directory, "cooperative", "sync")
+        healthy_command = south.coordinators[0].entry["command"]
         start_miscomputing(south, 0, "always")
         wait_for_peers([north, south])
         home = north.replicas[0]
@@ -44,8 +46,20 @@ def test_faulty_peer_gets_no_jobs_until_its_release(tiny_model, tmp_path):
         reasons = home.fetch_json("/v1/status")["health_reasons"]
         assert "peer_quarantined" in [reason["code"] for reason in reasons]
         token_ids = [answer["choices"][0]["token_ids"] for answer in fetch_answers()]
-        assert token_ids == compute_reference_answers(tiny_model, BODIES)
+        expected_token_ids = compute_reference_answers(tiny_model, BODIES)
+        assert token_ids == expected_token_ids
 
+        # The peer's cache outlives the repair, and only its own release discards that.
+        restart_coordinator(south, 0, healthy_command)
+        release = ("board", "release", "--coordinator", 0, "--directory", south.directory)
+        run_command(get_binary_path(), *release)
         release = ("board", "release", "--peer", "south", "--directory", north.directory)
         run_command(get_binary_path(), *release)
         wait_until(lambda: list_peer_states() == ["ready"] * 2, "south takes jobs")
+
+        def check_answers():
+            answers = fetch_answers()
+            assert [answer["choices"][0]["token_ids"] for answer in answers] == expected_token_ids
+            return any(answer["computed_at"] == ["south"] for answer in answers)
+
+        wait_until(check_answers, "south computes an answer again")

@@ -163,10 +163,11 @@ Result<AuditRecord> MakeInitialAudit(const RequestLogOptions& options, RequestSp
 Mutation MakeQuarantineRelease(uint32_t coordinator_id, store::Revision revision) {
   auto plan = [=](const StationState& state,
                   store::Transaction& transaction) -> std::optional<Status> {
-    if (!state.IsQuarantined(coordinator_id)) return Status();
+    if (!state.IsQuarantined(coordinator_id) && state.GetTrustRevision(coordinator_id) > revision)
+      return Status();
     AuditLedger ledger = state.GetAuditLedger();
     CoordinatorStanding& standing = ledger.standings[coordinator_id];
-    standing.release_revision = std::max(revision, standing.fault_revision);
+    standing.release_revision = std::max(revision + 1, standing.fault_revision);
     transaction.conditions.push_back({kAuditLedgerKey, state.GetKeyRevision(kAuditLedgerKey)});
     transaction.puts.push_back(EncodeAuditLedger(ledger));
     return std::nullopt;

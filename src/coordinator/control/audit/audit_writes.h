@@ -47,9 +47,10 @@ class AuditTransaction {
 // Returns the audit with which the submission `spec` starts, and adapts `spec` to it.
 Result<AuditRecord> MakeInitialAudit(const RequestLogOptions& options, RequestSpec& spec);
 
-// Succeeds once the coordinator is not in quarantine. `revision` is the mirror's.
+// Succeeds once the coordinator is not in quarantine, and has a cache epoch after `revision`, the
+// mirror's. Only a peer station's audit may have found it faulty, which purges nothing here.
 Mutation MakeQuarantineRelease(uint32_t coordinator_id, store::Revision revision);
-// Likewise for the peer station `name`.
+// Succeeds once the peer station `name` is not in quarantine.
 Mutation MakePeerRelease(std::string name, store::Revision revision);
 
 }  // namespace codedlm::coordinator
