@@ -95,11 +95,12 @@ void CrashLedger::SetRunningReplays(const std::vector<std::string>& request_ids)
 void CrashLedger::UpdateReportText() {
   if (options_.crash_reports == nullptr) return;
   std::vector<std::string> ids = request_ids_.empty() ? replay_ids_ : request_ids_;
-  const bool has_isolated_request = std::ranges::any_of(request_ids_, [this](const auto& id) {
+  const bool are_all_cleared = std::ranges::all_of(request_ids_, [this](const std::string& id) {
     const RequestEntry* entry = mirror_.GetState().FindRequest(id);
-    return entry != nullptr && entry->run_record.crashes.NeedsIsolation();
+    return entry != nullptr && entry->run_record.crashes.passed_probation_count > 0 &&
+           !entry->run_record.crashes.NeedsIsolation();
   });
-  if (!has_isolated_request) ids.insert(ids.end(), control_ids_.begin(), control_ids_.end());
+  if (are_all_cleared) ids.insert(ids.end(), control_ids_.begin(), control_ids_.end());
   options_.crash_reports->SetRunningRequests(ids);
 }
 

@@ -10,7 +10,8 @@ namespace codedlm::coordinator {
 
 // Moves this coordinator's crash reports into the CrashRecords of their requests, and clears the
 // record of a request that has passed its probation here. A report also names the requests that
-// were in their control period, unless an isolated request explains the crash.
+// were in their control period, unless a running request may explain the crash: one that is
+// isolated, or has passed no probation.
 class CrashLedger {
  public:
   CrashLedger(const RequestLogOptions& options, Mirror& mirror, WriteQueue& writes)

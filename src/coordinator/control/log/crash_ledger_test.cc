@@ -164,6 +164,22 @@ TEST_F(OwnerCrashTest, RequestsThatBecomeFatalInTurnDoNotLowerEachOthersCounts) 
       ::testing::Each(::testing::Pair(::testing::_, ::testing::Le(CrashRecord::kMaxCrashCount))));
 }
 
+TEST_F(OwnerCrashTest, FatalRequestsThatArriveDuringAControlPeriodDoNotDelayItsRefusal) {
+  restart_delay_ = std::chrono::seconds(1);
+  StartStation();
+  for (int count = 0; count < 4; ++count) {
+    std::vector<Request> requests;
+    for (auto& replica : replicas_) replica->generator->is_prefilling = true;
+    SubmitRequests(1, 3000, requests);
+    fatal_requests_.push_back(requests[0]);
+    RunWithCrashes(std::chrono::seconds(25));
+    ASSERT_TRUE(RunUntil([&] { return replicas_[0] && replicas_[1] && replicas_[2]; }));
+  }
+  RunWithCrashes(std::chrono::seconds(30));
+  EXPECT_LE(crashed_job_counts_.size(), 6 * fatal_requests_.size());
+  ExpectOutcomes(RequestState::kRefused);
+}
+
 // One coordinator also fails by itself. The parameter is the period of its failures in seconds.
 class RestartLoopTest : public OwnerCrashTest {};
 
