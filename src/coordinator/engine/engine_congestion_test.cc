@@ -27,6 +27,30 @@ TEST_F(EngineCongestionTest, DevicesWithFullSendQueuesKeepTheirShares) {
   EXPECT_EQ(SumCounter(&GeneratorCounters::recomputed_tokens), 0);
 }
 
+TEST_F(EngineCongestionTest, WaitForAnIrreplaceableCacheShareIsNoLag) {
+  resident_block_count_ = 0;
+  StartStation();
+  StartJob(0, "first", MakePrompt(1, 200), 1);
+  ExpectReferenceAnswers();
+  for (const uint32_t slot : {2, 3, 4, 5}) StartDevice(slot);
+  WaitUntilReady(kDeviceCount);
+  bool has_cache_round = false;
+  engines_[0]->filter.should_drop = [&](uint32_t slot, const Frame& frame) {
+    proto::CoordinatorMessage message;
+    if (slot != 0 || !message.ParseFromString(frame.header)) return false;
+    has_cache_round |= message.round().has_cache() && !message.round().is_background();
+    return message.round().has_cache();
+  };
+  StartJob(0, "second", MakePrompt(1, 200), 20);
+  WaitUntil([&] { return has_cache_round; });
+  const Duration busy_time = engines_[0]->status.round_totals.busy_time;
+  scheduler_.RunFor(std::chrono::milliseconds(500));
+  ASSERT_TRUE(answers_["second"].empty());
+  EXPECT_LT(engines_[0]->status.round_totals.busy_time - busy_time, kTickPeriod);
+  engines_[0]->filter.should_drop = [](uint32_t, const Frame&) { return false; };
+  ExpectReferenceAnswers();
+}
+
 // The configured link rate is 1 Mbit/s.
 class EngineShareBurstTest : public EngineFixture {
  protected:

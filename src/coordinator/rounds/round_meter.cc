@@ -11,6 +11,15 @@ RoundTotals::Class& GetRoundClass(RoundTotals& totals, const Round& round) {
   return round.spec.request.is_bulk() ? totals.bulk : totals.interactive;
 }
 
+// A cache round without a spare device waits out every stall of a device. Owners differ in how many
+// such blocks they have, so its cost says nothing about their links.
+bool IsMetered(const Round& round, const DevicePool& devices) {
+  if (round.spec.request.is_background()) return false;
+  return !round.spec.request.has_cache() ||
+         coding::CountSlots(round.spec.candidate_slots & devices.GetUsableSlots()) >
+             devices.GetQuorumSize();
+}
+
 // Returns when half of the timed devices had sent all their shares, and when 90% had, but at most
 // all except one. A time that has not come is the maximum.
 std::pair<TimePoint, TimePoint> FindFinishTimes(const RoundAttempt& attempt) {
@@ -49,7 +58,7 @@ void RoundMeter::UpdateTotals() {
   bool is_busy = false;
   totals_.max_open_bytes = 0;
   for (const auto& [id, round] : active_rounds_) {
-    if (round->spec.request.is_background() || round->state == RoundState::kSendingInput) continue;
+    if (!IsMetered(*round, devices_) || round->state == RoundState::kSendingInput) continue;
     is_busy = true;
     GetRoundClass(totals_, *round).open_time += elapsed;
     totals_.max_open_bytes = std::max<uint64_t>(totals_.max_open_bytes, round->spec.reply_bytes);
@@ -90,7 +99,7 @@ void RoundMeter::RecordPhases(const Round& round, const BySlot<double>& planned_
 
 void RoundMeter::RecordAcceptance(const Round& round) {
   UpdateTotals();
-  if (round.spec.request.is_background()) return;
+  if (!IsMetered(round, devices_)) return;
   ++GetRoundClass(totals_, round).accepted_count;
   totals_.accepted_bytes += round.spec.reply_bytes;
 }

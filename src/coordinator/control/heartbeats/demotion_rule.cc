@@ -84,7 +84,8 @@ std::optional<LagCause> FindStreamClosureCause(const DemotionInput& input) {
 
 void ExtendHold(Demotion& demotion, TimePoint time) {
   if (time - demotion.end_time >= kHoldResetTime) demotion.hold_time = {};
-  if (time >= demotion.end_time || demotion.hold_time == Duration())
+  // A demotion that has outlasted its hold time, as during a partition, is no relapse.
+  if ((!demotion.cause && time >= demotion.end_time) || demotion.hold_time == Duration())
     demotion.hold_time = std::clamp(3 * demotion.hold_time, kMinHoldTime, kMaxHoldTime);
   demotion.end_time = time + demotion.hold_time;
 }
@@ -117,18 +118,20 @@ Demotion UpdateDemotion(Demotion demotion, const DemotionInput& input) {
   LagSample own = input.own;
   if (input.is_leader_suspect) own.replica_delay = {};
   if (const std::optional<LagCause> cause = FindLagBehindPeers(own, input.ready_peers)) {
+    if (!input.is_superseded) ExtendHold(demotion, input.time);
     demotion.cause = cause;
     demotion.has_recent_lag = true;
     demotion.lag_time = input.time;
     demotion.ready_peer_count = input.ready_peers.size();
-    if (!input.is_superseded) ExtendHold(demotion, input.time);
     return demotion;
   }
   const bool has_delayed_pings = std::ranges::any_of(
       input.ready_peers, [&](const LagSample& peer) { return HasDelayedPings(own, peer); });
   demotion.has_recent_lag = has_delayed_pings || input.time - demotion.lag_time < kMinHoldTime;
+  // Peers that are heard again after a partition excuse this replica's delay for a moment.
   const bool is_held =
-      input.time < demotion.end_time && input.ready_peers.size() >= demotion.ready_peer_count;
+      (input.time < demotion.end_time || own.replica_delay > kReplicaDelayTolerance) &&
+      input.ready_peers.size() >= demotion.ready_peer_count;
   const bool may_remain = !input.ready_peers.empty() && !input.is_superseded;
   if (input.hears_majority && !(may_remain && (is_held || demotion.has_recent_lag))) {
     demotion.cause.reset();

@@ -103,6 +103,22 @@ TEST_P(DemotionOfEachCoordinatorTest, SlowRoundsCostAnswersSlicesStandbysAndLead
   EXPECT_FALSE(GetGenerator(id).lag.is_demoted);
 }
 
+TEST_P(DemotionOfEachCoordinatorTest, SinglePartitionIsNoRelapse) {
+  const uint32_t id = GetParam();
+  StartStation();
+  StartAnswers();
+  // The store is lost first, and the heartbeats follow.
+  store_->SetMemberPaused(id, true);
+  RunFor(3);
+  for (const uint32_t peer_id : {(id + 1) % 3, (id + 2) % 3}) network_.BlockLink(id, peer_id);
+  RunFor(8);
+  network_.HealPartitions();
+  RunFor(2);
+  store_->SetMemberPaused(id, false);
+  RunFor(5);
+  EXPECT_EQ(GetReport(id).state, CoordinatorState::kReady);
+}
+
 TEST_F(DemotionTest, PausedLeaderTransfersItsRoleOnlyIfAFollowerLacksTheStore) {
   StartStation();
   const uint32_t leader_id = *store_->GetLeader();
