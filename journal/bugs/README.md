@@ -542,6 +542,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [obsolete-shards-are-read-whole](obsolete-shards-are-read-whole.md): A device read all its obsolete shards before a re-encoding
 - [own-shares-demote-owner](own-shares-demote-owner.md): An owner's own cache shares demoted it on a slow link
 - [paused-station-leaves-job-at-busy-peer](paused-station-leaves-job-at-busy-peer.md): A paused station never moved a job between peers
+- [recomputations-are-not-balanced](recomputations-are-not-balanced.md): Recomputations are not balanced (open)
 
 ## Authority was checked once, against a stale copy
 
@@ -671,6 +672,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [verify-accepts-edited-export](verify-accepts-edited-export.md): `codedlm verify` accepted an export with an edited seed, length or error
 - [faulty-peer-keeps-getting-jobs](faulty-peer-keeps-getting-jobs.md): A peer whose answers failed their audits kept getting jobs
 - [repaired-peer-keeps-wrong-cache](repaired-peer-keeps-wrong-cache.md): A repaired peer answered wrongly from its faulty coordinator's cache
+- [clients-referred-to-quarantined-peer](clients-referred-to-quarantined-peer.md): Clients still went to a peer in quarantine
 
 ## Document readers dropped what they did not know
 
@@ -743,6 +745,9 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [probation-blocks-store-confirmation](probation-blocks-store-confirmation.md): Devices on probation kept users out after a power cut
 - [store-stall-switches-all-engines](store-stall-switches-all-engines.md): A short loss of the store during a re-encoding stops every working engine
 - [unloadable-engine-prolongs-reencoding](unloadable-engine-prolongs-reencoding.md): A coordinator that cannot load its engine keeps a re-encoding open
+- [key-derivation-stops-heartbeats](key-derivation-stops-heartbeats.md): A coordinator sends no heartbeat while it derives lost weight keys (open)
+- [lower-k-fails-batch-lines](lower-k-fails-batch-lines.md): A batch line fails while a lower k shortens the request limit (open)
+- [stalled-device-gets-no-spare](stalled-device-gets-no-spare.md): A device that never loaded its shards got no spare
 
 ## Background work held what a question needed
 
@@ -792,6 +797,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [repeated-update-omits-manual-device](repeated-update-omits-manual-device.md): A repeated update succeeds although a manually installed device lacks the change (open)
 - [rollback-returns-to-former-subnet](rollback-returns-to-former-subnet.md): The rollback of a move without the store cut the station off
 - [rollback-names-healthy-board](rollback-names-healthy-board.md): A rolling update that a dead coordinator stopped named only a healthy one
+- [approval-accepts-unwritable-board](approval-accepts-unwritable-board.md): `board approve` succeeded for a board that could not store its files
 
 ## Tests that were wrong
 

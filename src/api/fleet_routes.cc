@@ -43,8 +43,12 @@ Status CheckPeersKnown(const ApiContext& context) {
 Json ListPeers(const ApiContext& context, const net::HttpRequest& request) {
   if (context.options.config.keep_prompts_local) return Json::array();
   const coordinator::RegistryReplica* registry = context.options.registry;
-  return FormatReferrals({context.options.list_fleet_members(),
-                          context.log.GetStationStatus().peer_stations,
+  const coordinator::StationStatus status = context.log.GetStationStatus();
+  std::vector<coordinator::FleetMember> members = context.options.list_fleet_members();
+  std::erase_if(members, [&](const coordinator::FleetMember& member) {
+    return !member.is_local && status.audits.quarantined_peers.contains(member.name);
+  });
+  return FormatReferrals({members, status.peer_stations,
                           [&](const std::string& name) {
                             return registry != nullptr && registry->IsMemberStation(name);
                           },

@@ -45,6 +45,7 @@ def test_faulty_peer_gets_no_jobs_until_its_release(tiny_model, tmp_path):
         wait_until(lambda: list_peer_states() == ["quarantined"] * 2, "south is in quarantine")
         reasons = home.fetch_json("/v1/status")["health_reasons"]
         assert "peer_quarantined" in [reason["code"] for reason in reasons]
+        assert home.fetch_json("/v1/peers")["peers"] == []
         token_ids = [answer["choices"][0]["token_ids"] for answer in fetch_answers()]
         expected_token_ids = compute_reference_answers(tiny_model, BODIES)
         assert token_ids == expected_token_ids
@@ -56,6 +57,7 @@ def test_faulty_peer_gets_no_jobs_until_its_release(tiny_model, tmp_path):
         release = ("board", "release", "--peer", "south", "--directory", north.directory)
         run_command(get_binary_path(), *release)
         wait_until(lambda: list_peer_states() == ["ready"] * 2, "south takes jobs")
+        assert [peer["name"] for peer in home.fetch_json("/v1/peers")["peers"]] == ["south"]
 
         def check_answers():
             answers = fetch_answers()
