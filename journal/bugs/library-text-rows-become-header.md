@@ -6,5 +6,5 @@
 - **Fix.** A further row is a header only if it refines the first, or if its cells are short. A third one also needs values below it. A row that may belong to the body labels only numbers, and a row without numbers does not end its group.
 - **Wrong guess.** Cells of at most 40 bytes, and values below even the second row. A tester of the fix (a model) lost `litros de producto comercial por hectárea` that way, and a row of markets above text. A dropped header is worse than a repeated row.
 - **Rejected.** Dropping such a row when the next one has no value. `Copper,n/a,n/a` after a row of units would then have cost the table its units.
-- **Cost.** A short first row of text is still repeated. It then reads as a row.
+- **Cost.** A short first row of text is still repeated. It then reads as a row. `KnownIssueShortFirstRowOfTextIsRepeatedAsAHeader` shows it.
 - **Test.** `SplitTableTest.RowOfTextIsNoHeadingOfLaterRows`, `SecondRowThatMayBeAHeaderIsRepeated` and `RowWithoutNumbersDoesNotEndItsGroup`.

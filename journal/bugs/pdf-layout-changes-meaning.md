@@ -46,4 +46,22 @@ Four layouts had remained as expected failures in `tests/pages/test_estimated_la
 
 - **Wrong guess.** Any phrase among values was first taken for a merged cell. `at most 9 kg` beside an empty cell then marked 21 of 250 generated tables, where the test allows 5.
 - **Cost.** Two new marks in the 300 generated tables and 45 manuals: one for two headings that did touch, and a needless one in `3rd`.
-- **Limits.** A merged number at the top or left of its span, without borders, prints exactly like one cell beside empty ones, and arrives so; `test_left_aligned_merged_number_arrives_or_is_marked` is expected to fail. A text box of under three words stays a cell of its line. A tabbed value that wraps to the left margin joins its label. Word itself was not available.
+- **Limits.** A merged number at the top or left of its span, without borders, prints exactly like one cell beside empty ones, and arrives so; A text box of under three words stays a cell of its line. A tabbed value that wraps to the left margin joins its label. Word itself was not available.
+
+## Open cases
+
+Each is an expected failure in `tests/pages/test_estimated_layouts.py`. A rule for one of them would also match an ordinary layout, or would need a measurement that the readers lack.
+
+| Case | What arrives |
+|---|---|
+| `left-aligned-merged-number` | The number in its first cell only |
+| `heading-alone-in-its-line` | A title above the table |
+| `nested-fraction` | Cells, as in `1/2; 3` |
+| `fraction-of-words` | Two lines, as for an underlined heading, unless TeX set it |
+| `empty-column-before-text` | Two tables, of which the second lacks the names of the rows |
+| `incomplete-header-above-text` | The headings without their empty column |
+| `next-page-without-numbers` | No header, because the first row looks like one |
+| `stripes-without-a-legend` | No color |
+| `overflow-in-bold-type` | The hidden word too |
+| `shading-as-a-quantity`, `nested-bullets-in-two-colors` | Needless color labels |
+| `sections-below-a-letterhead` | A row with a needless mark |

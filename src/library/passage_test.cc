@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <boost/algorithm/string.hpp>
@@ -119,6 +120,36 @@ TEST(SplitTableTest, SecondRowThatMayBeAHeaderIsRepeated) {
   EXPECT_THAT(
       FindPassage(SplitTable(markets + RepeatText("Oil,legal,legal\n", 99) + "Tar,no,no"), "Tar"),
       ::testing::StartsWith(markets));
+}
+
+TEST(SplitTableTest, KnownIssueShortFirstRowOfTextIsRepeatedAsAHeader) {
+  const std::string text =
+      "Pest,Control\nAphid,Use soap\n" + RepeatText("Mite,Use oil\n", 99) + "Rat,Keep a cat";
+  const std::string passage = FindPassage(SplitTable(text), "Rat");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(passage, Not(HasSubstr("Aphid"))), "Aphid");
+}
+
+TEST(SplitTableTest, KnownIssueRowWithoutNumbersIsRepeatedWithoutItsGroup) {
+  const std::string text = "Crop,Product,Dose,Days\nMaize,Oil,1,7\n,Tar,banned,none\n" +
+                           RepeatText("Rice,Soap,2,7\n", 99) + "Tea,Lastcide,3,7";
+  const std::string passage = FindPassage(SplitTable(text), "Lastcide");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(passage, Not(HasSubstr("Tar"))), "Tar");
+}
+
+TEST(SplitTableTest, GroupThatStartsWithoutNumbersKeepsItsName) {
+  const std::string rows = RepeatText(",Soap,2,7\n", 99);
+  const std::string text = "Crop,Product,Dose,Days\nMaize,Oil,1,7\nBeans,Tar,banned,none\n" + rows +
+                           ",Lead,banned,none\n" + rows + ",Tin,banned,none\n" + rows +
+                           ",Lastcide,3,7";
+  EXPECT_THAT(FindPassage(SplitTable(text), "Lastcide"), HasSubstr("Beans"));
+}
+
+TEST(SplitTableTest, RowWithoutNumbersFollowsTheNameOfItsGroup) {
+  const std::string text =
+      "Crop,Product,Dose,Days\nMaize,Oil,1,7\nBeans,Tar,banned,none\n"
+      "Rice,Oil,1,7\n,Lead,banned,none\n" +
+      RepeatText(",Soap,2,7\n", 99) + ",Lastcide,3,7";
+  EXPECT_THAT(FindPassage(SplitTable(text), "Lastcide"), HasSubstr("Rice,Oil,1,7\n,Lead"));
 }
 
 TEST(SplitTableTest, RowWithoutNumbersDoesNotEndItsGroup) {

@@ -204,7 +204,7 @@ void TableContext::UpdateGroupRows(const TableRow& row, bool is_separated) {
     return (is_inner_header && is_separated) || !recent_lines_.empty() ||
            CountLeadingEmptyCells(*other) >= CountLeadingEmptyCells(row);
   });
-  if (!is_inner_header) group_rows_.push_back(&row);
+  group_rows_.push_back(&row);
 }
 
 std::vector<const TableRow*> TableContext::ListRows(const TableRow& row,
@@ -219,6 +219,9 @@ std::vector<const TableRow*> TableContext::ListRows(const TableRow& row,
   for (const TableRow* other : group_rows_) {
     if (includes_titles && other != &row) rows.push_back(other);
   }
+  // An uncertain header may be a row of a group, so the rows keep the order of the document.
+  std::sort(rows.begin(), rows.end());
+  rows.erase(std::unique(rows.begin(), rows.end()), rows.end());
   return rows;
 }
 

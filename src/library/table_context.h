@@ -23,7 +23,7 @@ struct TableRow {
 // group.
 class TableContext {
  public:
-  // The context keeps a pointer to `row`, which `next_rows` follow in the document.
+  // The context keeps a pointer to `row`, which `next_rows` follow. All rows are in one array.
   void AddRow(const TableRow& row, std::span<const TableRow> next_rows);
 
   // Returns the rows that precede and explain `row`, which is the last one added.

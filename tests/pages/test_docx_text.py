@@ -243,11 +243,12 @@ CASES = {
                 [make_lines_cell("Rice", "Oats", "Rye"), make_lines_cell("1", "", "3")],
                 [make_lines_cell("Urea", "DAP"), make_lines_cell("80", "")],
                 ["Teff", make_lines_cell("5", "")],
-                [make_lines_cell("Spray every", "other day"), make_lines_cell("2", "")],
+                [make_lines_cell("Spray every", "other dry day"), make_lines_cell("2", "")],
+                [make_lines_cell("Neem oil", "potassium soap"), make_lines_cell("5", "")],
             ]
         ),
         "Maize | 1; 200\nRice; Oats; Rye | 1; ; 3\nUrea; DAP | 80;\nTeff | 5\n"
-        "Spray every other day | 2",
+        "Spray every other dry day | 2\nNeem oil; potassium soap | 5;",
     ),
     "uneven-borders": (
         make_table(

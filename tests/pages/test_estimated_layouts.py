@@ -4,7 +4,7 @@ import pytest
 from page_support import open_page
 
 from document_files import make_pdf
-from document_readers import read_with_page
+from document_readers import print_html, read_with_page
 from docx_markup import (
     make_cell,
     make_package,
@@ -55,6 +55,19 @@ CASES = {
             [50, 140, 230, 320],
         ),
         "Soap | Never | Never | Never",
+    ),
+    # Each word spans two columns, so they are no units.
+    "merged-cells-below-the-header": (
+        "a.pdf",
+        make_borderless_table(
+            [
+                ["Product", "May", "June", "July", "August"],
+                ["Tar", "Never", "", "Ask"],
+                ["Oil", 1, 2, 3, 4],
+            ],
+            [50, 140, 230, 320, 410],
+        ),
+        "Tar | Never | Never | Ask | Ask",
     ),
     "color-like-stripes": ("a.docx", make_striped_table(), "gray: Lead]"),
     "color-like-a-heading": (
@@ -110,12 +123,131 @@ def test_similar_layout_without_that_meaning_has_no_label(page, page_station):
         assert "[" not in text
 
 
-@pytest.mark.xfail(
+def format_grid(*rows):
+    """A cell that starts with "~" has no borders."""
+
+    def format_cell(text):
+        border = "" if text.startswith("~") else "border:1px solid"
+        return f"<td width=90 style='{border}'>{text.removeprefix('~')}"
+
+    body = "<tr>".join("".join(map(format_cell, row.split("|"))) for row in rows)
+    style = "border-collapse:collapse;line-height:1;break-after:page"
+    return f"<table style='{style}'><tr>{body}</table>"
+
+
+def format_sections():
+    prose = "Use {} kg of urea per hectare at sowing and never apply any more of it in one season."
+    sections = "".join(
+        f"<div style='width:300px'><h3>{crop}</h3>{prose.format(dose)}</div>"
+        for crop, dose in [("Maize", 120), ("Beans", 20)]
+    )
+    return (
+        "<div style='display:flex;gap:450px'><span>Farm Sol</span><span>12 May</span></div>"
+        f"<div style='display:flex;gap:30px'>{sections}</div>"
+    )
+
+
+def make_fraction_pdf(texts, bars):
+    """`texts` has the x, y and text of each part, and `bars` the x, y and width of each rule."""
+    operators = [f"BT /F2 10 Tf {x} {y} Td ({text}) Tj ET" for x, y, text in texts]
+    operators += [f"{x} {y} {width} 0.4 re f" for x, y, width in bars]
+    return make_pdf([f"ET {' '.join(operators)} BT".encode()])
+
+
+def make_overflowing_row():
+    """In bold type, the last word wraps to an invisible line. In regular type it fits."""
+    run = make_run("2 L maximum, was 9 L", "<w:rFonts w:ascii='Arial'/><w:b/><w:sz w:val='20'/>")
+    return make_package(
+        make_table([[EXACT_HEIGHT, "Rye", make_cell(make_paragraph(run))]], [2000, 2300])
+    )
+
+
+# As CASES, but the content may be HTML to print.
+MISREAD_CASES = {
+    # The 5 spans two columns. Beside an empty cell, it would have the same bytes.
+    "left-aligned-merged-number": (
+        "a.pdf",
+        make_borderless_table(
+            [["Product", "Bud", "Fruit"], ["Oil", 1, 2], ["Soap", 5]], [50, 140, 230]
+        ),
+        "Soap | 5 | 5",
+    ),
+    "heading-alone-in-its-line": (
+        "a.pdf",
+        make_borderless_table(
+            [["", "", "Max"], ["Product", "Days", "dose"], ["Oil", 1, 2], ["Soap", 3, 4]],
+            [50, 140, 230],
+        ),
+        "| Max",
+    ),
+    "nested-fraction": (
+        "a.pdf",
+        make_fraction_pdf(
+            [(50, 700, "y ="), (80, 719, 1), (80, 705, 2), (80, 693, 3)],
+            [(80, 714.5, 6), (78, 702.3, 10)],
+        ),
+        "(1/2)/(3)",
+    ),
+    "fraction-of-words": (
+        "a.pdf",
+        make_fraction_pdf([(100, 707.5, "Weight"), (106, 692.5, "Area")], [(100, 702.3, 36)]),
+        "(Weight)/(Area)",
+    ),
+    "empty-column-before-text": (
+        "a.pdf",
+        format_grid("Product|L|~|Status|Days", "Neem|1|~|Allowed|3", "Tar|2|~|Banned|9"),
+        "2 | Banned",
+    ),
+    "incomplete-header-above-text": (
+        "a.pdf",
+        format_grid("~Product|~Coffee|~|~Maize", "Neem|yes|dusk|no", "Soap|no|dawn|yes"),
+        "Coffee | | Maize",
+    ),
+    "next-page-without-numbers": (
+        "a.pdf",
+        format_grid("Product|Use", "Neem|Dusk", "Oil|Dawn") + format_grid("Tar|Never", "Ash|Noon"),
+        "Product | Use\nTar",
+    ),
+    "stripes-without-a-legend": ("a.docx", make_striped_table("Product"), "gray: Lead]"),
+    "overflow-in-bold-type": ("a.docx", make_overflowing_row(), "[unreadable: cut-off text]"),
+}
+
+# Each file's name, and its content or the HTML to print. A correct reading has no label or mark.
+NEEDLESSLY_MARKED_CASES = {
+    "shading-as-a-quantity": ("a.docx", make_striped_table("Product (shading: 40%)")),
+    "nested-bullets-in-two-colors": (
+        "a.pdf",
+        "<style>li::marker {color:green} li li::marker {color:blue}</style>"
+        "<ul><li>Prune the trees<ul><li>Burn the branches</ul><li>Spray copper</ul>",
+    ),
+    "sections-below-a-letterhead": ("a.pdf", format_sections()),
+}
+
+is_known_issue = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/pdf-layout-changes-meaning.md"
 )
-def test_left_aligned_merged_number_arrives_or_is_marked(page, page_station):
-    """The 5 spans two columns. Beside an empty cell, it would have the same bytes."""
+
+
+def read_source(page, name, source):
+    content = print_html(page, source) if isinstance(source, str) else source
+    return "\n".join(read_with_page(page, name, content).pages)
+
+
+@is_known_issue
+@pytest.mark.parametrize(
+    ("name", "source", "expected_text"), MISREAD_CASES.values(), ids=MISREAD_CASES
+)
+def test_ambiguous_layout_arrives_or_is_marked(page, page_station, name, source, expected_text):
     open_page(page, page_station.replicas[0])
-    rows = [["Product", "Bud", "Fruit"], ["Oil", 1, 2], ["Soap", 5]]
-    [text] = read_with_page(page, "a.pdf", make_borderless_table(rows, [50, 140, 230])).pages
-    assert "Soap | 5 | 5" in text or has_mark(text), text
+    text = read_source(page, name, source)
+    assert expected_text in text or has_mark(text), text
+
+
+@is_known_issue
+@pytest.mark.parametrize(
+    ("name", "source"), NEEDLESSLY_MARKED_CASES.values(), ids=NEEDLESSLY_MARKED_CASES
+)
+def test_ordinary_layout_has_no_label_or_mark(page, page_station, name, source):
+    open_page(page, page_station.replicas[0])
+    text = read_source(page, name, source)
+    assert "[" not in text, text

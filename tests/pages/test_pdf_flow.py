@@ -71,6 +71,9 @@ def test_underlined_words_are_no_numerator(read_pdf):
     assert read_pdf(make_formula_pdf(texts, "100 702.3 36 0.4")) == [["Dosage", "2 L"]]
     texts = [("F2", 100, 706.77, "Weight"), ("F2", 106, 693.14, "Area")]
     assert read_pdf(make_formula_pdf(texts, "100 702.3 36 0.4")) == [["(Weight)/(Area)"]]
+    # A tall denominator is lower.
+    texts = [("F2", 100, 706.77, "Weight"), ("F2", 106, 692.5, "Area")]
+    assert read_pdf(make_formula_pdf(texts, "100 702.3 36 0.4")) == [["(Weight)/(Area)"]]
 
 
 def test_displayed_fraction_is_one_value_and_a_sum_is_none(read_pdf):
@@ -144,10 +147,28 @@ def test_next_page_has_the_header_and_the_whole_row(
 )
 def test_whole_row_with_an_empty_first_cell_is_not_joined(read_pdf, treatment, mark):
     header = "Crop|Pest|Treatment"
-    html = format_table(header, "Coffee|A mite|Lime and copper sulfate")
+    html = format_table(
+        header, "Tea|Rust|Oil", "|Scale|Soap", "Coffee|A mite|Lime and copper sulfate"
+    )
     pages = read_pdf(html + format_table(header, f"|Berry borer|{treatment}", "Tea|Mite|Oil"))
     assert pages[0][-1] == f"Coffee | A mite | Lime and copper sulfate{mark}"
     assert pages[1][1] == f"| Berry borer | {treatment}{mark}"
+
+
+def test_row_that_is_split_between_paragraphs_is_marked(read_pdf):
+    html = format_table(HEADER, "Tar|Soil only|Wear gloves") + format_table(
+        "|Once|Toxic", "Oil|2|3"
+    )
+    assert "| Once | Toxic [rows unclear]" in read_pdf(html)[1]
+
+
+def test_next_page_has_the_header_of_a_table_with_a_note(read_pdf):
+    html = format_table(HEADER, "Oil|1|2|NOTE", "Tar|3|4", "Ash|5|6") + format_table(
+        "Soap|7|8", "Lime|9|0"
+    )
+    borders = "<style>td {border:1px solid} table {border-collapse:collapse}</style>"
+    html = html.replace(" border ", " ").replace(">NOTE", " style='border:0'>ask Ana")
+    assert read_pdf(borders + html)[1][:2] == [f"{HEADER} |", "Soap | 7 | 8"]
 
 
 def test_rows_in_lower_case_are_never_joined(read_pdf):

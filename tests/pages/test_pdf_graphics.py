@@ -85,6 +85,18 @@ HTML_CASES = {
     format_sheet("Oil|L|~|Salt|kg", "Neem|1|~|Urea|31", "Soy|2|~|Lime|9"): (
         "Oil | L\nNeem | 1\nSoy | 2\nSalt | kg\nUrea | 31\nLime | 9"
     ),
+    format_sheet("Plot|N|~|P|K", "East|1|~|2|3", "West|4|~|5|6"): (
+        "Plot | N | P | K\nEast | 1 | 2 | 3\nWest | 4 | 5 | 6"
+    ),
+    format_sheet("Oil|L|~|Use|Day", "Neem|1|~|Yes|3", "Tar|2|~|No|9").replace(
+        "width=90 style=''", "width=4"
+    ): "Oil | L | Use | Day\nNeem | 1 | Yes | 3\nTar | 2 | No | 9",
+    format_sheet("~|~Dose: L|~Wait: days", "Neem|2|3", "Soap|4|0"): (
+        "| Dose: L | Wait: days\nNeem | 2 | 3\nSoap | 4 | 0"
+    ),
+    format_sheet("Crop|Product|Dose|Time", "|Urea<br>DAP|<br>80|<br>May").replace("=90", "=140"): (
+        "Crop | Product | Dose | Time\n| Urea; DAP | 80 | May [rows unclear]"
+    ),
     format_sheet("Crop|Oil|L", "Tea|Neem|1|~ask Ana", "Soy|2").replace(">Tea", " rowspan=2>Tea"): (
         "Crop | Oil | L |\nTea | Neem | 1 | ask Ana\nTea | Soy | 2 |"
     ),

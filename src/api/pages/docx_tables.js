@@ -145,7 +145,8 @@ function listCellLines(allBlocks) {
 function formatCells(cells) {
   const fullLists = cells.map(({blocks}) => listCellLines(blocks));
   const lineCounts = fullLists.map((lines) => lines.findLastIndex(Boolean) + 1);
-  const continuesPhrase = (above, below) => /^\p{Lu}.* /u.test(above) && (/^\p{Ll}/u.test(below) || (/ \p{Ll}+$/u.test(above) && /^\d\S* \p{Ll}+ \p{Ll}/u.test(below)));
+  // One or two words in lower case may name another product.
+  const continuesPhrase = (above, below) => /^\p{Lu}.* /u.test(above) && /^\S+ \p{Ll}+ \p{Ll}/u.test(below) && (/^\p{Ll}/u.test(below) || (/ \p{Ll}+$/u.test(above) && /^\d/.test(below)));
   const isPhrase = (lines) => lines.slice(1).every((line, index) => continuesPhrase(lines[index], line));
   const itemCounts = lineCounts.filter((count, index) => !isPhrase(fullLists[index].slice(0, count)));
   const lineLists = fullLists.map((lines, index) => (lineCounts[index] > 0 && itemCounts.includes(lines.length) ? lines : lines.slice(0, lineCounts[index])));

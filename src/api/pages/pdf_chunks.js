@@ -171,10 +171,10 @@ function joinFractions(glyphs, rules) {
     // A narrow table has gaps between its cells, or more such rules.
     const hasCells = (part) => part.slice(1).some((glyph, index) => glyph.left - part[index].right > MAX_DIGIT_GAP * first.size);
     const isNextRule = (rule) => rule !== bar && Math.abs(rule.top - bar.top) < MAX_FORMULA_HEIGHT * first.size && Math.abs(rule.left - bar.left) + Math.abs(rule.right - bar.right) < 1;
-    // Words above a rule may be an underlined heading or a signature, so they need the distances of TeX.
+    // Words above a rule may be an underlined heading or a signature, so they need a distance of TeX. An exponent changes the other.
     const hasWords = parts.some((part) => /\p{L}\p{Ll}{2}/u.test(part.map(({text}) => text).join("")));
-    const hasTexOffsets = parts.every(([{baseline, size}], index) => Math.abs((baseline - getCenter(bar)[1]) / size - TEX_FRACTION_OFFSETS[index]) < MAX_TEX_OFFSET_ERROR);
-    const isDisplayed = (!hasWords || hasTexOffsets) && !parts.some(hasCells) && !rules.some(isNextRule) && bar.top - first.baseline > MIN_NUMERATOR_RISE * first.size && ![result[start - 1], result[end]].some(sharesLine);
+    const hasTexOffset = parts.some(([{baseline, size}], index) => Math.abs((baseline - getCenter(bar)[1]) / size - TEX_FRACTION_OFFSETS[index]) < MAX_TEX_OFFSET_ERROR);
+    const isDisplayed = (!hasWords || hasTexOffset) && !parts.some(hasCells) && !rules.some(isNextRule) && bar.top - first.baseline > MIN_NUMERATOR_RISE * first.size && ![result[start - 1], result[end]].some(sharesLine);
     if (!isCentered || !(neighbor || isDisplayed)) continue;
     const [numerator, denominator] = parts.map((part) => buildChunks(joinRadicals(part, rules), new BoxIndex([])).map(formatChunk).join(" "));
     const isSimple = /^\d+$/.test(numerator) && /^\d+$/.test(denominator);

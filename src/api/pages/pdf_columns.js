@@ -182,10 +182,10 @@ function mayReplaceValues(row, rows, columns) {
   const valueColumns = columns.slice(1).filter((column) => otherRows.every((other) => isValue({text: getText(other, column)})));
   const texts = valueColumns.map((column) => getText(row, column));
   const isPhrase = (text) => /\p{L}{2}/u.test(text) && !/\d/.test(text);
-  // The label of a total starts its row directly before the value, and a row of units has several phrases.
+  // The label of a total starts its row directly before the value, and a row of units has several phrases without a gap.
   const labelIndex = texts.findIndex(Boolean);
   const isTotal = !getText(row, columns[0]) && row.cells.length === 2 && isValue({text: texts[labelIndex + 1] ?? ""});
-  const hasUnits = row === rows[1] && texts.filter(isPhrase).length > 1 && texts.every((text) => !/[\d ]/.test(text));
+  const hasUnits = row === rows[1] && texts.filter(isPhrase).length > 1 && texts.slice(labelIndex).every((text) => /^[^\d ]+$/.test(text));
   return row !== rows[0] && !isTotal && !hasUnits && otherRows.length > 0 && texts.some((text, index) => isPhrase(text) && (texts[index - 1] === "" || texts[index + 1] === ""));
 }
 

@@ -1,9 +1,10 @@
 // Finds the tables whose cells have borders. Their rules give the rows and columns, and the merged cells.
 
 import {findCommonColor} from "./document_colors.js";
-import {ROWS_UNCLEAR, groupAdjacent, isValue} from "./document_text.js";
+import {ROWS_UNCLEAR, groupAdjacent, isHeader, isValue} from "./document_text.js";
+import {formatChunk} from "./pdf_chunks.js";
 import {findShading} from "./pdf_colors.js";
-import {containsPoint, getCenter, getHeight, getWidth, listConnectedBoxes, overlapsHorizontally, uniteBoxes} from "./pdf_geometry.js";
+import {containsPoint, getCenter, getHeight, getWidth, listConnectedBoxes, uniteBoxes} from "./pdf_geometry.js";
 import {listLines} from "./pdf_lines.js";
 import {formatCells, isRowList, listRows, measureFirstWord} from "./pdf_rows.js";
 
@@ -179,16 +180,29 @@ function appendNoteColumn(grid, notes) {
   return {...grid, right, xs, ys: grid.ys.map((border) => ({...border, spans: [...border.spans, [grid.right, right]]}))};
 }
 
-// Whether the table's header stands directly on the top border of `grid`. A form's line, as "Date: 12 May", is none. Nor is
-// a line that omits a column after the first, above a row that has a heading for each.
+// Whether the table's header stands directly on the top border of `grid`. A form's line, as "Date: 12 May", is none unless it
+// labels each column of a row of values. Nor is a line that omits a column after the first, above a row that has a heading for each.
 function hasOuterHeader(grid, innerChunks, outerChunks, page) {
   const isAbove = (chunk) => chunk.baseline < grid.top && grid.top - chunk.baseline < MAX_HEADER_DISTANCE * chunk.size && chunk.left > grid.left && chunk.right < grid.right;
   const headings = listFragments(listLines(outerChunks.filter(isAbove), page));
   const isInOneColumn = ({left, right}) => findInterval(grid.xs, left) === findInterval(grid.xs, right);
-  if (headings.length < Math.max(grid.xs.length - 2, 2) || !headings.every(isInOneColumn) || headings.every(({text}) => /\p{L}: \S/u.test(text))) return false;
+  if (headings.length < Math.max(grid.xs.length - 2, 2) || !headings.every(isInOneColumn)) return false;
   const firstRow = listFragments(listLines(innerChunks.filter((chunk) => getCenter(chunk)[1] < grid.ys[1].min), page));
   const fillsColumns = (fragments) => grid.xs.slice(2).every((_, index) => fragments.some(({left}) => findInterval(grid.xs, left) === index + 1));
+  const isFormLine = headings.every(({text}) => /\p{L}: \S/u.test(text));
+  if (isFormLine) return fillsColumns(headings) && !isHeader(firstRow.map(({text}) => text));
   return fillsColumns(headings) || !fillsColumns(firstRow) || firstRow.some(isValue);
+}
+
+// Whether `other` is a separate table beside `grid`, which a spreadsheet paints row by row. Two blocks are one table
+// if only a spacer separates them, or if the right one has only values in place of the names of its rows.
+function isNeighborTable(other, grid, chunks) {
+  const [first, second] = [grid, other].sort((a, b) => a.left - b.left);
+  const sharesRows = other.ys.filter((border) => grid.ys.some(({min}) => Math.abs(border.min - min) < MAX_RULE_GAP)).length > 1;
+  if (!sharesRows || second.left - first.right <= MAX_SPACER_WIDTH) return false;
+  const firstColumn = {...second, top: second.ys[1].max, right: second.xs[1].min};
+  const cells = chunks.filter((chunk) => containsPoint(firstColumn, getCenter(chunk)));
+  return cells.length === 0 || !cells.every((chunk) => isValue({text: formatChunk(chunk)}));
 }
 
 // Returns the `table`, which is also a box with an `order`, and the set of its `chunks`. Returns null
@@ -197,9 +211,7 @@ function readGrid(grid, chunks, grids, page) {
   const isInside = (box, chunk) => containsPoint(box, getCenter(chunk));
   const innerChunks = chunks.filter((chunk) => isInside(grid, chunk));
   if (innerChunks.length < 2) return null;
-  // A spreadsheet paints tables side by side row by row.
-  const sharesRows = ({ys}) => ys.filter((border) => grid.ys.some(({min}) => Math.abs(border.min - min) < MAX_RULE_GAP)).length > 1;
-  const neighborGrids = grids.filter((other) => sharesRows(other) && !overlapsHorizontally(other, grid));
+  const neighborGrids = grids.filter((other) => isNeighborTable(other, grid, chunks));
   const outerChunks = chunks.filter((chunk) => !chunk.isOverlay && ![grid, ...neighborGrids].some((box) => isInside(box, chunk)));
   const outerCells = listOuterCells(grid, innerChunks, outerChunks);
   if (!areRowNotes(outerCells, grid) || hasOuterHeader(grid, innerChunks, outerChunks, page)) return null;
@@ -207,7 +219,8 @@ function readGrid(grid, chunks, grids, page) {
   const tableChunks = [...innerChunks, ...outerCells];
   const table = buildGridTable(fullGrid, tableChunks, page);
   const {left, top, right, bottom} = fullGrid;
-  return table && {table: {...table, left, top, right, bottom, order: innerChunks[0].order}, chunks: new Set(tableChunks)};
+  // The table's next page may lack the notes, so `columns` omits them.
+  return table && {table: {...table, columns: table.columns.filter((column) => column.left < grid.right - MAX_BORDER_WIDTH), left, top, right, bottom, order: innerChunks[0].order}, chunks: new Set(tableChunks)};
 }
 
 // Returns the `tables`, each also a box with an `order`, and the `chunks` outside them. A grid within another one's

@@ -153,7 +153,8 @@ function joinSplitRow(row, previousRows) {
   const endsEarly = (index) => previousRow.widths?.[index]?.free > row.widths?.[index]?.firstWord;
   const isWrapped = (index) => continuesSentence(texts[index], index) && !endsEarly(index);
   const isWholeRow = filledIndexes.length > 1 && filledIndexes.some(endsEarly) && !filledIndexes.some(isWrapped);
-  if (isWholeRow) return previousRows.slice(1).some((other) => !other.texts[0]);
+  // A break between two paragraphs of a cell looks the same, so another row must have an empty first cell.
+  if (isWholeRow && previousRows.slice(1).some((other) => !other.texts[0])) return true;
   if (filledIndexes.every(isWrapped)) row.texts = previousRow.texts = texts.map((text, index) => `${previousRow.texts[index]} ${text}`.trim());
   else row.mark = previousRow.mark = ROWS_UNCLEAR;
   return true;

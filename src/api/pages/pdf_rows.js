@@ -60,9 +60,10 @@ export function formatCells(cells) {
   const counts = cells.filter((fragments, index) => isValueList(fragments) || index === 0).map(countItems).filter((count) => count > 1);
   const loneValues = cells.filter((fragments) => fragments.length === 1 && isValue(fragments[0]) && !fragments[0].spansRows).flat();
   const laterItems = cells.flatMap((fragments) => fragments.filter((fragment, index) => index > 0 && startsItem(fragments[index - 1], fragment)));
-  // A row that is aligned at its bottom or middle has all its single lines on one baseline.
+  // A row that is aligned at its bottom or middle has all its single lines on one baseline. Without a first cell
+  // of its own, empty lines may have moved them there.
   const singleLines = cells.filter((fragments) => fragments.length === 1 && !fragments[0].spansRows).flat();
-  const isRowAligned = singleLines.some((fragment) => !isValue(fragment)) && singleLines.every(({baseline}) => Math.abs(baseline - singleLines[0].baseline) < 1);
+  const isRowAligned = singleLines.some((fragment) => !isValue(fragment)) && cells[0].some(({spansRows}) => !spansRows) && singleLines.every(({baseline}) => Math.abs(baseline - singleLines[0].baseline) < 1);
   const hasValueOfOneItem = !isRowAligned && laterItems.some((item) => loneValues.some(({baseline}) => Math.abs(baseline - item.baseline) < 1));
   const isUnclear = hasValueOfOneItem || (isList && (new Set(counts).size > 1 || (countItems(cells[0]) > 1 && loneValues.length > 0)));
   return {texts: cells.map((fragments) => joinCellLines(fragments, isList, loneValues.length > 0)), isUnclear};
