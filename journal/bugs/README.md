@@ -543,6 +543,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [own-shares-demote-owner](own-shares-demote-owner.md): An owner's own cache shares demoted it on a slow link
 - [paused-station-leaves-job-at-busy-peer](paused-station-leaves-job-at-busy-peer.md): A paused station never moved a job between peers
 - [recomputations-are-not-balanced](recomputations-are-not-balanced.md): Recomputations are not balanced (open)
+- [device-reboots-demote-coordinators](device-reboots-demote-coordinators.md): Rebooting devices demote healthy coordinators
+- [partition-counts-as-relapse](partition-counts-as-relapse.md): One partition triples the hold time
 
 ## Authority was checked once, against a stale copy
 
@@ -725,6 +727,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [pdf-neighbor-text-discards-grid](pdf-neighbor-text-discards-grid.md): Text near a table made the reader ignore its borders or its header
 - [pdf-radical-changes-value](pdf-radical-changes-value.md): Roots, overlines and underlines changed a formula's value
 - [documents-false-marks](documents-false-marks.md): Ordinary documents got marks, color labels and separators
+- [documents-exemptions-hide-changes](documents-exemptions-hide-changes.md): Exemptions for ordinary layouts let changed values pass without a mark
+- [library-text-row-changes-group](library-text-row-changes-group.md): A passage put a banned product under another crop
 
 ## The plan differed from the boards
 

@@ -176,6 +176,7 @@ void AdvanceShardTimers(Duration elapsed, uint32_t slot, RemediationView& view) 
   timers.loading_time =
       has_loaded_shard ? view.refusal_timeout : std::max(timers.loading_time - elapsed, Duration());
   const bool is_stalled = report.state == DeviceState::kRebuilding && !has_loaded_shard &&
+                          report.loaded_shard_count < view.status.shard_count &&
                           AreMostDevicesReady(view.status);
   timers.stalled_time = is_stalled ? timers.stalled_time + elapsed : Duration();
   if (report.state == DeviceState::kReady) timers.has_stalled_predecessor = false;

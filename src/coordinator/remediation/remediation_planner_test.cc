@@ -219,6 +219,7 @@ TEST_F(RemediationPlannerTest, SpareReplacesADeviceThatIsTooSmallForItsShards) {
 }
 
 TEST_F(RemediationPlannerTest, SpareReplacesADeviceThatLoadsNoShardBesideReadyOnes) {
+  view_.status.shard_count = 4;
   SetStates(7, 8, DeviceState::kRebuilding);
   for (uint32_t count = 1; count <= 3; ++count) {
     view_.status.devices[7].loaded_shard_count = count;
@@ -237,6 +238,14 @@ TEST_F(RemediationPlannerTest, SpareReplacesADeviceThatLoadsNoShardBesideReadyOn
   SetStates(7, 8, DeviceState::kRebuilding);
   Observe(5min);
   EXPECT_THAT(ListFailedNodes(view_), ElementsAre(NodeKey{false, 7}));
+}
+
+TEST_F(RemediationPlannerTest, NoSpareReplacesADeviceThatLacksOnlyCacheBlocks) {
+  SetStates(7, 8, DeviceState::kRebuilding);
+  view_.status.devices[7].loaded_shard_count = view_.status.shard_count;
+  Observe(1s);
+  Observe(1h);
+  EXPECT_THAT(ListFailedNodes(view_), IsEmpty());
 }
 
 TEST_F(RemediationPlannerTest, NoSpareReplacesADeviceWhileMostOthersLoadNoShardEither) {
