@@ -15,4 +15,4 @@
   Four such requests now cost 20 crashes instead of 37. Their refusals still came together, 38 s after the last arrival, probably because each restart of the assigner starts the 30 s again.
 - **Cost.** A fatal request is refused 30 s later, and no answer is balanced meanwhile.
 - **Measured.** With 100 seeds each, the crashes that follow a request refused it in none, and 50 random crashes refused a request in one. Crashes that stop during a control period look exactly like those of a fatal request.
-- **Tests.** `CrashReportFilesTest.CrashOfAnApiTaskLeavesNoReport`, `OwnerCrashTest.RandomCrashesRefuseNoRequest` and `CrashesThatFollowARequestAndContinueWithoutItRefuseNoRequest`.
+- **Tests.** `CrashReportFilesTest.CrashOfAnApiTaskLeavesNoReport`, `OwnerCrashTest.RandomCrashesRefuseNoRequest` and `CrashesThatFollowARequestAndContinueWithoutItRefuseNoRequest`. `KnownIssueCrashesThatEndDuringAControlPeriodRefuseARequest` shows what remains.

@@ -1,6 +1,7 @@
 // Requests that crash their owners, through whole request logs in virtual time.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
 #include "coordinator/control/state/crash_record.h"
@@ -300,6 +301,21 @@ TEST_F(OwnerCrashTest, CrashesThatFollowARequestAndContinueWithoutItRefuseNoRequ
     RunFor(5);
   }
   ExpectOutcomes({});
+}
+
+// The crashes have another cause, which ends while the request is held back.
+TEST_F(OwnerCrashTest, KnownIssueCrashesThatEndDuringAControlPeriodRefuseARequest) {
+  restart_delay_ = std::chrono::seconds(1);
+  StartStation();
+  SubmitRequests(1, 15000, other_requests_);
+  for (uint32_t count = 0; count < 6; ++count) {
+    if (const std::optional<uint32_t> owner_id = FindOwner(other_requests_[0]))
+      CrashReplica(*owner_id);
+    RunFor(5);
+  }
+  RunFor(40);
+  const RequestState state = (*GetRequest(0, other_requests_[0].id))->state;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, RequestState::kRefused), "state");
 }
 
 TEST_F(OwnerCrashTest, RandomCrashesRefuseNoRequest) {
