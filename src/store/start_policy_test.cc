@@ -138,6 +138,17 @@ TEST_F(StartPolicyTest, SurvivorIsTheIntactDiskWithTheMostUpToDateLog) {
   EXPECT_EQ(FindPossibleLoss(voters_)->lost_marker(), 8);
 }
 
+TEST_F(StartPolicyTest, KnownIssueUnwritableDiskIsChosenAmongEqualOnes) {
+  SetMarkers({7, 7, 7});
+  for (proto::MemberState& state : states_) {
+    state.set_accepted_epoch(1);
+    state.set_loss_epoch(1);
+    state.mutable_epoch_vote()->set_epoch(1);
+  }
+  states_[0].set_lacks_space(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsRecoverySource(voters_, 0)), "IsRecoverySource");
+}
+
 TEST_F(StartPolicyTest, FailingVotersAreAbandonedOnlyWithFreeSpaceAndNoHigherMarker) {
   SetMarkers({7, 7, 6});
   for (const size_t id : {1, 2}) states_[id].set_is_failing(true);
