@@ -613,6 +613,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [replay-reserves-max-tokens](replay-reserves-max-tokens.md): Required audits were refused or delayed for the size of `max_tokens`
 - [revocation-spares-withheld-answer](revocation-spares-withheld-answer.md): A revoked key received an answer that was waiting for its audit
 - [station-drain-ignores-withheld-answers](station-drain-ignores-withheld-answers.md): A station's drain did not wait for required audits
+- [withheld-tokens-hide-outage](withheld-tokens-hide-outage.md): With required audits, a partial outage can give no token and no pause (open)
 
 ## One request or one disk had no bound
 

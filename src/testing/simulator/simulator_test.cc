@@ -1,6 +1,7 @@
 #include "testing/simulator/simulator.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -266,6 +267,16 @@ TEST_F(SimulatorTest, NothingDependsOnAFaultyBoardAfterItsQuarantineOrReplacemen
   std::vector<uint64_t> seeds(std::max<uint64_t>(kSeedsPerProfile / 2, 30));
   std::iota(seeds.begin(), seeds.end(), kFirstRepairSeed);
   RunSeeds(seeds, {"quarantines", "repaired coordinators", "tokens after a detection"});
+}
+
+// Only k devices are honest, but a few rounds still finish, so the answers advance.
+TEST_F(SimulatorTest, KnownIssueWithheldTokensHideAnOutage) {
+  Scenario scenario = GenerateScenario(4'270'211'441);
+  std::string violation;
+  // About two thirds of the event orders show it.
+  for (int count = 0; count < 20 && violation.empty(); ++count, ++scenario.seed)
+    violation = simulator_.RunScenario(scenario).violation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "P4");
 }
 
 TEST_F(SimulatorTest, SeedsReplayExactly) {
