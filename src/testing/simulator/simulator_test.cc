@@ -1,7 +1,6 @@
 #include "testing/simulator/simulator.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -270,13 +269,9 @@ TEST_F(SimulatorTest, NothingDependsOnAFaultyBoardAfterItsQuarantineOrReplacemen
 }
 
 // Only k devices are honest, but a few rounds still finish, so the answers advance.
-TEST_F(SimulatorTest, KnownIssueWithheldTokensHideAnOutage) {
-  Scenario scenario = GenerateScenario(4'270'211'441);
-  std::string violation;
-  // About two thirds of the event orders show it.
-  for (int count = 0; count < 20 && violation.empty(); ++count, ++scenario.seed)
-    violation = simulator_.RunScenario(scenario).violation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "P4");
+TEST_F(SimulatorTest, WithheldTokensDoNotHideAnOutage) {
+  for (const uint64_t seed : {4'270'211'441ULL, 4'270'213'625ULL, 4'270'215'227ULL})
+    RunEventOrders(seed);
 }
 
 TEST_F(SimulatorTest, SeedsReplayExactly) {

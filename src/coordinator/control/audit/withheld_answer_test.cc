@@ -113,6 +113,37 @@ TEST_F(WithheldAnswerTest, PauseIsReportedAndEndsInARefusal) {
   EXPECT_EQ(stream.outcome, RequestState::kRefused);
 }
 
+TEST_F(WithheldAnswerTest, RepeatedShortPausesAreAPauseOfTheStationAndEndInARefusal) {
+  const Stream& stream = OpenStream(2, SubmitRequest(0, MakeSpec(500)));
+  for (int count = 0; count < 13; ++count) {
+    EXPECT_EQ(stream.outcome, std::nullopt) << count;
+    SetPauseReason("too few devices");
+    RunFor(1);
+    SetPauseReason("");
+    RunFor(3.5);
+    if (count < 2) continue;
+    EXPECT_THAT(GetLog(2).GetStationStatus().pause_reason, HasSubstr("has advanced")) << count;
+  }
+  RunFor(3);
+  EXPECT_EQ(stream.outcome, RequestState::kRefused);
+}
+
+TEST_F(WithheldAnswerTest, LongAuditWithTwoStableAuditorsIsNoPause) {
+  const RequestSpec spec = MakeSpec(500);
+  const Stream& stream = WithholdAnswer(spec);
+  SetPauseReason("too few devices");
+  RunFor(4);
+  SetPauseReason("");
+  GetGenerator(1).status.pause_reason = "too few devices";
+  RunFor(11);
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_EQ(GetLog(2).GetStationStatus().pause_reason, "") << count;
+    RunFor(5);
+  }
+  SetEnginesStuck(false);
+  ExpectFullAnswer(stream, spec);
+}
+
 TEST_F(WithheldAnswerTest, TimeBehindOtherAuditsIsNoStall) {
   const RequestSpec spec = MakeSpec(5);
   const Stream& stream = WithholdAnswer(spec);

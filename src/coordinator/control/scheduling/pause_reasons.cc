@@ -52,13 +52,17 @@ const GeneratorStatus* FindOwnerStatus(const RequestRecord& request,
                                                                 : nullptr;
 }
 
-std::string FindAuditPauseReason(const RequestRecord& request,
-                                 std::span<const CoordinatorView> views) {
-  const size_t auditor_count = ChooseAuditors(request, views, /*is_overdue=*/true).size();
+size_t CountRequiredAuditors(const RequestRecord& request) {
   const bool has_final_report = std::ranges::any_of(request.audit.reports, [](const auto& report) {
     return report.second.finding != AuditReport::Finding::kInProgress;
   });
-  if (auditor_count >= (has_final_report ? 1 : 2)) return {};
+  return has_final_report ? 1 : 2;
+}
+
+std::string FindAuditPauseReason(const RequestRecord& request,
+                                 std::span<const CoordinatorView> views) {
+  const size_t auditor_count = ChooseAuditors(request, views, /*is_overdue=*/true).size();
+  if (auditor_count >= CountRequiredAuditors(request)) return {};
   for (const CoordinatorView& view : views) {
     if (view.IsPaused() && view.HasModel(request.model_digest))
       return view.report.generator.pause_reason;

@@ -20,6 +20,9 @@ std::string FindMemoryError(const RequestRecord& request, std::span<const Coordi
 const GeneratorStatus* FindOwnerStatus(const RequestRecord& request,
                                        std::span<const CoordinatorView> views);
 
+// Returns how many coordinators without a final report must still replay `request`.
+size_t CountRequiredAuditors(const RequestRecord& request);
+
 // Returns why the audit of `request` cannot end now; empty if enough coordinators can replay it.
 std::string FindAuditPauseReason(const RequestRecord& request,
                                  std::span<const CoordinatorView> views);

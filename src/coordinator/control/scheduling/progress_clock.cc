@@ -18,6 +18,13 @@ constexpr uint32_t kReplaySlowdownFactor = 4;
 constexpr Duration kStallReportDelay = std::chrono::seconds(10);
 // Shorter, because a request that fails repeatedly has no turn during its moves and lookups.
 constexpr Duration kMinStalledTurnTime = std::chrono::seconds(3);
+// After a pause of its coordinator.
+constexpr Duration kUnstableAuditorTime = std::chrono::seconds(10);
+
+// The audit of a background request waits for idle time, however long that takes.
+bool AwaitsUrgentAudit(const RequestEntry& entry) {
+  return entry.IsWithheld() && !entry.record->spec.is_background && !entry.record->answer.empty();
+}
 
 bool IsDelegated(const RequestRecord& request, const GeneratorStatus* owner) {
   return owner != nullptr && owner->delegated_request_ids.contains(request.id);
@@ -61,6 +68,8 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
   const bool has_other_request_advanced = std::exchange(has_any_request_advanced_, false);
   const AuditActivity audit_activity = RecordAuditReports(state);
   time_since_advance_ += elapsed;
+  time_since_visible_advance_ += elapsed;
+  RecordPauses(views, elapsed);
   std::map<std::string, Clock> clocks;
   for (const auto& [order, entry] : state.GetActiveRequests()) {
     const RequestRecord& request = *entry->record;
@@ -71,6 +80,7 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
 
     const bool is_held = IsHeld(request, state, views);
     clock.maintenance_time = is_held ? clock.maintenance_time + elapsed : Duration();
+    AdvanceWithheldTime(*entry, views, is_held, elapsed, clock);
     if (is_held || request.IsFinished() || IsDelegated(request, FindOwnerStatus(request, views)))
       clock.turn_time = {};
     if (request.IsFinished()) {
@@ -87,7 +97,7 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
       clock.stalled_time = {};
     }
 
-    has_any_request_advanced_ |= RecordComputation(request, views, elapsed, clock);
+    has_any_request_advanced_ |= RecordComputation(*entry, views, elapsed, clock);
   }
   clocks_ = std::move(clocks);
   is_first_call_ = false;
@@ -95,18 +105,21 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
 }
 
 std::string ProgressClock::DescribeStall() const {
-  const bool is_stalled = time_since_advance_ >= kStallReportDelay &&
-                          std::ranges::any_of(clocks_, [](const auto& entry) {
-                            return entry.second.turn_time >= kMinStalledTurnTime;
-                          });
+  const bool is_stalled = std::ranges::any_of(clocks_, [&](const auto& entry) {
+    const Clock& clock = entry.second;
+    return (time_since_advance_ >= kStallReportDelay && clock.turn_time >= kMinStalledTurnTime) ||
+           (time_since_visible_advance_ >= kStallReportDelay && clock.is_withheld_time_running &&
+            clock.withheld_time >= kMinStalledTurnTime);
+  });
   if (!is_stalled) return {};
   return fmt::format("no request has advanced for {} s or more",
                      kStallReportDelay / std::chrono::seconds(1));
 }
 
-bool ProgressClock::RecordComputation(const RequestRecord& request,
+bool ProgressClock::RecordComputation(const RequestEntry& entry,
                                       std::span<const CoordinatorView> views, Duration elapsed,
                                       Clock& clock) {
+  const RequestRecord& request = *entry.record;
   uint32_t position =
       request.answer.empty() ? 0 : request.spec.prompt.size() + request.answer.size();
   const GeneratorStatus* owner = FindOwnerStatus(request, views);
@@ -116,8 +129,40 @@ bool ProgressClock::RecordComputation(const RequestRecord& request,
     DeductRecomputation(*job, clock);
   }
   if (!clock.RecordPosition(position)) return false;
-  if (!clock.is_loaded || !request.answer.empty()) time_since_advance_ = {};
+  if (!clock.is_loaded || !request.answer.empty()) {
+    time_since_advance_ = {};
+    if (!AwaitsUrgentAudit(entry)) time_since_visible_advance_ = {};
+  }
   return true;
+}
+
+void ProgressClock::RecordPauses(std::span<const CoordinatorView> views, Duration elapsed) {
+  unstable_times_.resize(views.size());
+  for (size_t id = 0; id < views.size(); ++id) {
+    Duration& time = unstable_times_[id];
+    time = views[id].IsPaused() ? kUnstableAuditorTime : time - std::min(time, elapsed);
+  }
+}
+
+bool ProgressClock::HasStableAuditors(const RequestRecord& request,
+                                      std::span<const CoordinatorView> views) const {
+  std::vector<uint32_t> ids = ChooseAuditors(request, views, /*is_overdue=*/true);
+  std::erase_if(ids, [&](uint32_t id) { return unstable_times_[id] > Duration::zero(); });
+  return ids.size() >= CountRequiredAuditors(request);
+}
+
+void ProgressClock::AdvanceWithheldTime(const RequestEntry& entry,
+                                        std::span<const CoordinatorView> views, bool is_held,
+                                        Duration elapsed, Clock& clock) {
+  const RequestRecord& request = *entry.record;
+  clock.is_withheld_time_running = false;
+  if (!AwaitsUrgentAudit(entry)) return;
+  const size_t released_count = entry.GetVisibleRecord()->answer.size();
+  if (std::exchange(clock.released_token_count, released_count) < released_count)
+    clock.withheld_time = time_since_visible_advance_ = {};
+  clock.is_withheld_time_running =
+      !is_held && released_count < request.answer.size() && !HasStableAuditors(request, views);
+  if (clock.is_withheld_time_running) clock.withheld_time += elapsed;
 }
 
 ProgressClock::AuditActivity ProgressClock::RecordAuditReports(const StationState& state) {
@@ -180,7 +225,9 @@ void ProgressClock::DeductRecomputation(const JobProgress& job, Clock& clock) {
 
 bool ProgressClock::HasTimedOut(const std::string& id) const {
   const auto position = clocks_.find(id);
-  return position != clocks_.end() && position->second.stalled_time >= options_.refusal_timeout;
+  return position != clocks_.end() &&
+         std::max(position->second.stalled_time, position->second.withheld_time) >=
+             options_.refusal_timeout;
 }
 
 Duration ProgressClock::GetMaintenanceTime(const std::string& id) const {

@@ -4,6 +4,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "coordinator/control/heartbeats/coordinator_view.h"
 #include "coordinator/control/state/station_state.h"
@@ -16,6 +17,10 @@ namespace codedlm::coordinator {
 // request has its last token, its stalled time is the time since one of its auditors advanced any
 // required audit.
 //
+// A withheld token is no progress for a client. A request's *withheld time* is therefore the time
+// since its last released token for which it had withheld tokens and too few stable auditors. A
+// pause discards a coordinator's replays, so an auditor is stable only 10 s after its last one.
+//
 // Every replica runs one, and the assigner stores its checkpoints, so that the measurement survives
 // any change of owner and any restart.
 class ProgressClock {
@@ -27,11 +32,11 @@ class ProgressClock {
   // While `is_expected`, a paused request is held as for maintenance.
   void SetRecoveryExpected(bool is_expected) { is_recovery_expected_ = is_expected; }
 
-  // Whether the stalled time requires the request's refusal.
+  // Whether the stalled time or the withheld time requires the request's refusal.
   bool HasTimedOut(const std::string& id) const;
   // Returns a pause reason if no request has advanced for 10 s, although one has had its turn for
   // 3 s; empty otherwise. Each recomputed row takes max_prefill_token_time off those 10 s, until
-  // some are lost again.
+  // some are lost again. Withheld tokens are no advance while a request's withheld time runs.
   std::string DescribeStall() const;
   // The time for which the request has been held without an interruption.
   Duration GetMaintenanceTime(const std::string& id) const;
@@ -61,6 +66,9 @@ class ProgressClock {
     ProgressCheckpoint checkpoint;    // The last stored one.
     Duration unsaved_prefill_time{};  // With its turn, since `checkpoint` changed.
     Duration replay_time{};           // With enough auditors, since one of them advanced.
+    Duration withheld_time{};
+    bool is_withheld_time_running = false;
+    size_t released_token_count = 0;
   };
 
   // Of the withheld foreground requests.
@@ -72,9 +80,14 @@ class ProgressClock {
   Duration GetCheckpointInterval() const { return options_.refusal_timeout / 4; }
   bool IsHeld(const RequestRecord& request, const StationState& state,
               std::span<const CoordinatorView> views) const;
-  // Returns whether `request` has a new furthest position.
-  bool RecordComputation(const RequestRecord& request, std::span<const CoordinatorView> views,
+  // Returns whether the request has a new furthest position.
+  bool RecordComputation(const RequestEntry& entry, std::span<const CoordinatorView> views,
                          Duration elapsed, Clock& clock);
+  void RecordPauses(std::span<const CoordinatorView> views, Duration elapsed);
+  bool HasStableAuditors(const RequestRecord& request,
+                         std::span<const CoordinatorView> views) const;
+  void AdvanceWithheldTime(const RequestEntry& entry, std::span<const CoordinatorView> views,
+                           bool is_held, Duration elapsed, Clock& clock);
   void DeductRecomputation(const JobProgress& job, Clock& clock);
   AuditActivity RecordAuditReports(const StationState& state);
   void AdvanceAuditTime(const RequestRecord& request, std::span<const CoordinatorView> views,
@@ -87,6 +100,8 @@ class ProgressClock {
   bool has_any_request_advanced_ = false;  // In the last call of AdvanceTime.
   Duration time_since_advance_{};          // Of any request; see DescribeStall.
   bool has_lost_recomputation_ = false;    // Since any request had a new furthest position.
+  Duration time_since_visible_advance_{};  // A new prompt position, or a token that clients get.
+  std::vector<Duration> unstable_times_;   // Until each coordinator is a stable auditor again.
   // Of the withheld foreground requests in that call, by request id and coordinator id.
   std::map<std::string, std::map<uint32_t, AuditReport>> audit_reports_;
 };
