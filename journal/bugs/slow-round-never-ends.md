@@ -7,7 +7,9 @@
   A cache round is never repeated, but always follows a weight round. After a rejected result, more than f devices must be slow, so that liars cannot postpone the next attempt.
 - **Measured.** On 14 boards whose devices had links of 0.2 Mbit/s, with a feed-forward size of 32,768, 0.5.0 refused a prompt of 16 tokens after 120 s. It now completes in 44 s, and equals the reference.
 - **Wrong guess.** The first version doubled the timeout after each attempt. The simulator refuted it with seed 4000000145: nine devices withheld their shares for 25 s, and a request was refused 12 s after they had healed, because the next attempt was not yet due.
-- **Open.** A device drops the work of an abandoned attempt, so one that answers pings but needs over 10 s for its first tile never replies. `KnownIssueDevicesThatNeedOverTenSecondsForTheFirstTileFinishNoRound` gets a token at 9 s, and none in 120 s at 11 s.
-  Keeping abandoned attempts open would add one copy of the work every 10 s on devices that are already too slow. That was not tried. A gradual slowdown is harmless: after rounds of 9 s, those of 11 s finish.
-  The station also reports a pause while a round is over 3 s old, and the refusal timeout still applies to each token.
-- **Tests.** `EngineRoundsTest.WeightRoundsOfOverTenSecondsFinish` and `CacheRoundsOfOverTenSecondsFinish`.
+- **A second cause.** A device drops the work of an abandoned attempt, so one that answered pings but suddenly needed over 10 s for its first tile never replied: a test got a token at 9 s, and none in 120 s at 11 s.
+  A device's keep-alives now name the rounds that it has been working on for over 1 s, and for a weight round that counts like a slow reply. A device that has dropped a request names none, so it is still repeated after 10 s.
+- **Not chosen.** Keeping abandoned attempts open would add one copy of the work every 10 s on devices that are already too slow. A plain keep-alive does not say which round the device has, so other rounds would postpone a dropped one.
+- **Cost.** One new field, which 0.5.0 ignores and does not send. If the honest devices give no quorum and no result was rejected, a liar's false report can postpone the next attempt for up to 120 s, as its slow replies already could.
+  The station still reports a pause while a round is over 3 s old, and the refusal timeout still applies to each token.
+- **Tests.** `EngineRoundsTest.WeightRoundsOfOverTenSecondsFinish`, `CacheRoundsOfOverTenSecondsFinish` and `DevicesThatNeedOverTenSecondsForTheFirstTileFinishTheirRounds`.

@@ -18,6 +18,7 @@ constexpr Duration kCongestionPollInterval = std::chrono::milliseconds(5);
 constexpr int kMaxBulkDelaySteps = 2;
 // After a shorter stall, the sockets hold less than a millisecond of work.
 constexpr Duration kMinStallTime = std::chrono::milliseconds(20);
+constexpr Duration kSlowRoundTime = std::chrono::seconds(1);  // See RoundReply::slow_round_ids.
 constexpr size_t kPrefetchStepBytes = 128 << 10;
 
 bool IsMerged(const proto::RoundRequest& request) {
@@ -362,6 +363,16 @@ void RoundServer::SendReply(uint32_t coordinator_id, uint64_t round_id, Bytes pa
   proto::DeviceMessage message;
   proto::RoundReply& reply = *message.mutable_reply();
   reply.set_round_id(round_id);
+  if (round_id == 0) {
+    const TimePoint now = loop_.GetTime();
+    for (const Entry& other : entries_) {
+      if (other.coordinator_id == coordinator_id &&
+          other.round.GetState() != State::kReceivingInput &&
+          now - other.input_time > kSlowRoundTime) {
+        reply.add_slow_round_ids(other.round.GetRequest().round_id());
+      }
+    }
+  }
   if (entry != nullptr) {
     reply.set_held_microseconds(entry->held_time / std::chrono::microseconds(1));
     reply.set_recent_cost(entry->load_report.recent_cost);

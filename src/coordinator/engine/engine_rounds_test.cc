@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "coordinator/engine/engine_fixture.h"
 
@@ -328,8 +327,7 @@ TEST_F(EngineRoundsTest, WeightRoundsOfOverTenSecondsFinish) {
   ExpectReferenceAnswers();
 }
 
-// journal/bugs/slow-round-never-ends.md
-TEST_F(EngineRoundsTest, KnownIssueDevicesThatNeedOverTenSecondsForTheFirstTileFinishNoRound) {
+TEST_F(EngineRoundsTest, DevicesThatNeedOverTenSecondsForTheFirstTileFinishTheirRounds) {
   StartStation();
   // A device keeps a round in its queue until the reply delay has passed, and still answers pings.
   const auto run_with_delay = [&](std::chrono::microseconds delay) {
@@ -346,8 +344,7 @@ TEST_F(EngineRoundsTest, KnownIssueDevicesThatNeedOverTenSecondsForTheFirstTileF
     return scheduler_.RunUntil([&] { return !answers_["job"].empty(); }, seconds(120));
   };
   StartJob(0, "job", MakePrompt(1, 4), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_with_delay(seconds(11))), "run_with_delay");
-  EXPECT_TRUE(run_with_delay(seconds(9)));
+  EXPECT_TRUE(run_with_delay(seconds(11)));
   ExpectReferenceAnswers();
 }
 

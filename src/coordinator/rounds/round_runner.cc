@@ -207,6 +207,7 @@ void RoundRunner::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mes
   const TimePoint now = loop_.GetTime();
   timings_.RecordReply(slot, now);
   timings_.RecordSpeed(slot, message.reply().plain_cost(), message.reply().parity_cost(), now);
+  for (const uint64_t slow_id : message.reply().slow_round_ids()) RecordSlowRound(slow_id, slot);
   if (const auto active = active_rounds_.find(round_id); active != active_rounds_.end()) {
     Round& round = *active->second;
     if (!AddReply(round, slot, payload)) return;
@@ -236,6 +237,19 @@ void RoundRunner::OnDeviceMessage(uint32_t slot, const proto::DeviceMessage& mes
              !coding::HasSlot((*accepted)->attempt.replies.GetPendingSlots(), slot)) {
     verifier_.StartVerifications(*accepted);
     TrimAcceptedRounds();
+  }
+}
+
+// Another attempt would discard the device's work. A cache round keeps its timeout, because that
+// starts the repair of a share that a liar withholds.
+void RoundRunner::RecordSlowRound(uint64_t round_id, uint32_t slot) {
+  const auto active = active_rounds_.find(round_id);
+  if (active == active_rounds_.end()) return;
+  Round& round = *active->second;
+  RoundAttempt& attempt = round.attempt;
+  if (round.spec.request.has_weights() && round.state != RoundState::kSendingInput &&
+      coding::HasSlot(attempt.replies.GetPendingSlots() & ~attempt.failed_slots, slot)) {
+    RecordReplyDelay(attempt, slot, loop_.GetTime() - attempt.input_time);
   }
 }
 
@@ -378,7 +392,8 @@ bool RoundRunner::CanReplacePendingDevices(const Round& round) const {
          (open_slots & ~devices_.GetSynchronizedSlots(attempt.start_tick + 1)) == 0;
 }
 
-// Only replies that do arrive raise it, so a request that devices have dropped is repeated early.
+// Only replies and the reports of devices that still work on the round raise it, so a request that
+// devices have dropped is repeated early.
 uint64_t RoundRunner::GetTimeoutTicks(const RoundAttempt& attempt) const {
   Duration delay = last_weight_reply_delay_;
   // A rejected result may need another attempt, which liars must not be able to postpone.

@@ -83,6 +83,7 @@ class RoundRunner final : private DeviceObserver {
   Duration EstimateBacklog(const Round& round) const;
   void StartCollecting(Round& round);
   bool AddReply(Round& round, uint32_t slot, const SharedBytes& payload);
+  void RecordSlowRound(uint64_t round_id, uint32_t slot);
 
   void ScheduleDeadlineCheck();
   void CheckDeadlines();
