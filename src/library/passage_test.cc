@@ -129,11 +129,12 @@ TEST(SplitTableTest, KnownIssueShortFirstRowOfTextIsRepeatedAsAHeader) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(passage, Not(HasSubstr("Aphid"))), "Aphid");
 }
 
-TEST(SplitTableTest, KnownIssueRowWithoutNumbersIsRepeatedWithoutItsGroup) {
+TEST(SplitTableTest, RowWithoutNumbersIsRepeatedWithItsGroup) {
   const std::string text = "Crop,Product,Dose,Days\nMaize,Oil,1,7\n,Tar,banned,none\n" +
                            RepeatText("Rice,Soap,2,7\n", 99) + "Tea,Lastcide,3,7";
   const std::string passage = FindPassage(SplitTable(text), "Lastcide");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(passage, Not(HasSubstr("Tar"))), "Tar");
+  EXPECT_THAT(passage, ::testing::StartsWith(
+                           "Crop,Product,Dose,Days\nMaize,Oil,1,7\n,Tar,banned,none\nRice,"));
 }
 
 TEST(SplitTableTest, GroupThatStartsWithoutNumbersKeepsItsName) {

@@ -204,6 +204,7 @@ void TableContext::UpdateGroupRows(const TableRow& row, bool is_separated) {
     return (is_inner_header && is_separated) || !recent_lines_.empty() ||
            CountLeadingEmptyCells(*other) >= CountLeadingEmptyCells(row);
   });
+  if (is_inner_header) group_rows_by_inner_header_[&row] = group_rows_;
   group_rows_.push_back(&row);
 }
 
@@ -218,6 +219,12 @@ std::vector<const TableRow*> TableContext::ListRows(const TableRow& row,
   }
   for (const TableRow* other : group_rows_) {
     if (includes_titles && other != &row) rows.push_back(other);
+  }
+  // A row that is repeated after the end of its group must not read as one of every group.
+  for (const TableRow* inner_header : inner_headers_) {
+    const auto group = group_rows_by_inner_header_.find(inner_header);
+    if (includes_titles && group != group_rows_by_inner_header_.end())
+      rows.insert(rows.end(), group->second.begin(), group->second.end());
   }
   // An uncertain header may be a row of a group, so the rows keep the order of the document.
   std::sort(rows.begin(), rows.end());

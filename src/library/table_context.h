@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -42,6 +43,8 @@ class TableContext {
   std::vector<const TableRow*> header_;
   // Rows within the body that may be a subheading, or the header of the rows after them.
   std::vector<const TableRow*> inner_headers_;
+  // For each of `inner_headers_` that may be a row of a group, the rows that name that group.
+  std::map<const TableRow*, std::vector<const TableRow*>> group_rows_by_inner_header_;
   // The last row of the body, after the rows that have text above its leading empty cells.
   std::vector<const TableRow*> group_rows_;
   std::vector<const TableRow*> recent_lines_;  // Those of one cell since the last row of several.
