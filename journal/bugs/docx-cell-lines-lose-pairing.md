@@ -5,4 +5,5 @@
 - **Cause.** The empty lines at the end of a cell were dropped before the lines were paired.
 - **Fix.** They stay if another cell of the row has text in as many lines: `Urea; DAP | 80;`.
 - **Limits.** Without the empty line, the value is that of the whole row.
+- **Cost.** A stray empty line can add a needless `;`. [It split a phrase](documents-false-marks.md) until that was fixed. The time was not measured.
 - **Test.** The case `lines-in-cells` in `tests/pages/test_docx_text.py`.

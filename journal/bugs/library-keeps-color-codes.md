@@ -5,4 +5,5 @@
 - **Cause.** Only the escape character was replaced.
 - **Fix.** The whole code is removed.
 - **Limits.** The color is not named.
+- **Cost.** None in the text, apart from the color. The time was not measured.
 - **Test.** `ReadDocumentTest.RemovesTheColorCodesOfATerminal`.

@@ -5,4 +5,5 @@
 - **Cause.** A passage repeated only titles, headers and subheadings.
 - **Fix.** It also repeats the rows that have text above its first row's leading empty cells.
 - **Limits.** Like titles, those rows are left out if they do not fit.
+- **Cost.** The repeated rows take room from a passage's 800 bytes, so such a table may need more passages. The time was not measured.
 - **Test.** `SplitTableTest.RowUnderEmptyCellsKeepsTheRowsThatNameItsGroup`.

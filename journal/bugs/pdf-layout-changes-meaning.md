@@ -48,20 +48,40 @@ Four layouts had remained as expected failures in `tests/pages/test_estimated_la
 - **Cost.** Two new marks in the 300 generated tables and 45 manuals: one for two headings that did touch, and a needless one in `3rd`.
 - **Limits.** A merged number at the top or left of its span, without borders, prints exactly like one cell beside empty ones, and arrives so; A text box of under three words stays a cell of its line. A tabbed value that wraps to the left margin joins its label. Word itself was not available.
 
+## The fourth fix
+
+Each round of new rules had caused regressions, so this one only marks a layout, or keeps an empty column that the page shows.
+
+| Layout | Before | Now |
+|---|---|---|
+| Two bordered blocks with the same rows, painted row by row | Two tables, the second without the names of its rows | One table with the empty column, which is right for one table and for two |
+| A borderless header that omits one column of the grid below it | The headings moved left | It keeps the empty column |
+| A page's first row without numbers | It read as a new header | `[columns unclear]`, if it has the format of the previous page's body, and that page's header has another |
+| A heading alone in its line | It read as a title | `[columns unclear]`, if it has the header's font and is aligned with later columns |
+| A fraction within a fraction | `y = ^2`, or `2/3` for a half over 3 | `[unreadable: nested fraction]`, unless both are joined |
+| A lone fraction of words, not from TeX | Two lines | `[unreadable: fraction or underline]`, if the bar is lower than an underline |
+| TeX's large brackets, sums and integrals | `2 3 + 4`, with the brackets in the line above | `[unreadable: large symbol]` |
+| The square of a cube root | `(8)^(1/3)^2` | `((8)^(1/3))^2` |
+| Bold DOCX text in a fixed height | Measured as regular type | Measured with the bold widths |
+| A repeating decimal in a table's row, and `shading: 40%` | A needless mark, and needless labels | Neither |
+
+- **Check.** The text of 543 earlier files was compared, 45 manuals among them. Ten changed, each for one of these layouts. No file that had been read correctly gained a mark.
+- **Wrong guesses.** The mark for a page's first row first applied to tables in one format too, and hit three pages of a manual's table that has no header. A rule of a narrow table counted as an inner bar, because rounding made it narrower than the next.
+- **Cost.** A table of text that continues without its bold or shaded header has a mark on its second page, and none on later ones. A signature above a line of exactly its width, with a centered title below, gets a needless mark. Two separate tables with the same rows arrive side by side. A paper with many large brackets has a mark for each.
+- **Test.** `tests/pages/test_estimated_layouts.py`, and the tests of roots, brackets and overlines in `tests/pages/test_pdf_flow.py`.
+
 ## Open cases
 
-Each is an expected failure in `tests/pages/test_estimated_layouts.py`. A rule for one of them would also match an ordinary layout, or would need a measurement that the readers lack.
+Each is an expected failure in `tests/pages/test_estimated_layouts.py`. A rule or a mark for one of them would also match an ordinary layout.
 
-| Case | What arrives |
-|---|---|
-| `left-aligned-merged-number` | The number in its first cell only |
-| `heading-alone-in-its-line` | A title above the table |
-| `nested-fraction` | Cells, as in `1/2; 3` |
-| `fraction-of-words` | Two lines, as for an underlined heading, unless TeX set it |
-| `empty-column-before-text` | Two tables, of which the second lacks the names of the rows |
-| `incomplete-header-above-text` | The headings without their empty column |
-| `next-page-without-numbers` | No header, because the first row looks like one |
-| `stripes-without-a-legend` | No color |
-| `overflow-in-bold-type` | The hidden word too |
-| `shading-as-a-quantity`, `nested-bullets-in-two-colors` | Needless color labels |
-| `sections-below-a-letterhead` | A row with a needless mark |
+| Case | What arrives | The ordinary layout |
+|---|---|---|
+| `left-aligned-merged-number` | The number in its first cell only | An empty cell, which has the same bytes |
+| `next-page-without-numbers` | No header, if that has the format of the body | A table without a header |
+| `borderless-table-beside-a-grid` | One table, without the gap | A table with partial borders |
+| `short-columns-with-plain-headings` | One row of two cells, each with its heading and text | A row of two cells |
+| `stacked-symbols-outside-tex` | Cells, as in `5; 2` | A cell of two lines |
+| `red-first-row` | No color | A red header |
+| `stripes-without-a-legend` | No color | Decorative stripes |
+| `nested-bullets-in-two-colors` | Needless color labels | Dots whose colors give a status |
+| `sections-below-a-letterhead` | A row with a needless mark | Cells below their header |

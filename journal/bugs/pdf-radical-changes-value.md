@@ -5,5 +5,6 @@
 - **Cause.** The [first fix for formulas](pdf-tex-formula-changes-value.md) put a radical on the baseline of its numerator, and ignored its index. TeX's underline below a descender is almost as far from the text as a fraction's bar. A radical sign or an exponent was too far from the bar to count as a part of the numerator.
 - **Fix.** A fraction under a radical is on the formula's baseline, and a root with an index reads `(8)^(1/3)`. Roots without a fraction are joined before the fractions. Repeating digits get a combining overline. Words form a fraction without neighbors only at TeX's exact distances.
 - **Wrong guess.** Moving every lone fraction to the formula's baseline. That left its large floor brackets on a line of their own.
-- **Limits.** A fraction within a fraction still arrives as cells. Another program's fraction of words, alone on its line, arrives as two lines.
+- **Limits.** A fraction within a fraction, and another program's lone fraction of words, arrive in pieces and are [marked](pdf-layout-changes-meaning.md#the-fourth-fix).
+- **Cost.** A lone fraction of words from another program than TeX is no longer joined. The time was not measured.
 - **Test.** The tests of radicals, repeating decimals and underlined words in `tests/pages/test_pdf_flow.py`.

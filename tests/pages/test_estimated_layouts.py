@@ -135,16 +135,16 @@ def format_grid(*rows):
     return f"<table style='{style}'><tr>{body}</table>"
 
 
-def format_sections():
+LETTERHEAD = "<div style='display:flex;gap:450px'><span>Farm Sol</span><span>12 May</span></div>"
+
+
+def format_sections(heading="<h3>{}</h3>", letterhead=LETTERHEAD):
     prose = "Use {} kg of urea per hectare at sowing and never apply any more of it in one season."
     sections = "".join(
-        f"<div style='width:300px'><h3>{crop}</h3>{prose.format(dose)}</div>"
+        f"<div style='width:300px'>{heading.format(crop)}{prose.format(dose)}</div>"
         for crop, dose in [("Maize", 120), ("Beans", 20)]
     )
-    return (
-        "<div style='display:flex;gap:450px'><span>Farm Sol</span><span>12 May</span></div>"
-        f"<div style='display:flex;gap:30px'>{sections}</div>"
-    )
+    return f"{letterhead}<div style='display:flex;gap:30px'>{sections}</div>"
 
 
 def make_fraction_pdf(texts, bars):
@@ -163,15 +163,7 @@ def make_overflowing_row():
 
 
 # As CASES, but the content may be HTML to print.
-MISREAD_CASES = {
-    # The 5 spans two columns. Beside an empty cell, it would have the same bytes.
-    "left-aligned-merged-number": (
-        "a.pdf",
-        make_borderless_table(
-            [["Product", "Bud", "Fruit"], ["Oil", 1, 2], ["Soap", 5]], [50, 140, 230]
-        ),
-        "Soap | 5 | 5",
-    ),
+AMBIGUOUS_CASES = {
     "heading-alone-in-its-line": (
         "a.pdf",
         make_borderless_table(
@@ -196,12 +188,44 @@ MISREAD_CASES = {
     "empty-column-before-text": (
         "a.pdf",
         format_grid("Product|L|~|Status|Days", "Neem|1|~|Allowed|3", "Tar|2|~|Banned|9"),
-        "2 | Banned",
+        "Tar | 2 | | Banned",
     ),
     "incomplete-header-above-text": (
         "a.pdf",
         format_grid("~Product|~Coffee|~|~Maize", "Neem|yes|dusk|no", "Soap|no|dawn|yes"),
         "Coffee | | Maize",
+    ),
+    "next-page-after-a-bold-header": (
+        "a.pdf",
+        format_grid("<b>Product</b>|<b>Use</b>", "Neem|Dusk", "Oil|Dawn")
+        + format_grid("Tar|Never", "Ash|Noon"),
+        "Product | Use\nTar",
+    ),
+    "overflow-in-bold-type": ("a.docx", make_overflowing_row(), "[unreadable: cut-off text]"),
+    "fraction-in-a-denominator": (
+        "a.pdf",
+        make_fraction_pdf(
+            [(50, 700, "y ="), (80, 706, 1), (80, 694, 2), (80, 683, 3)],
+            [(78, 702.3, 10), (80, 692, 6)],
+        ),
+        "(1)/(2/3)",
+    ),
+    "next-page-that-starts-without-numbers": (
+        "a.pdf",
+        format_grid("<b>Product</b>|<b>Dose</b>", "Neem|1", "Oil|2")
+        + format_grid("Tar|Never", "Ash|3"),
+        "Product | Dose\nTar",
+    ),
+}
+
+MISREAD_CASES = {
+    # The 5 spans two columns. Beside an empty cell, it would have the same bytes.
+    "left-aligned-merged-number": (
+        "a.pdf",
+        make_borderless_table(
+            [["Product", "Bud", "Fruit"], ["Oil", 1, 2], ["Soap", 5]], [50, 140, 230]
+        ),
+        "Soap | 5 | 5",
     ),
     "next-page-without-numbers": (
         "a.pdf",
@@ -209,12 +233,52 @@ MISREAD_CASES = {
         "Product | Use\nTar",
     ),
     "stripes-without-a-legend": ("a.docx", make_striped_table("Product"), "gray: Lead]"),
-    "overflow-in-bold-type": ("a.docx", make_overflowing_row(), "[unreadable: cut-off text]"),
+    "red-first-row": (
+        "a.pdf",
+        format_grid(
+            "Lead|Seeds", "Oil|Leaves", "Soap|Stems", "Neem oil|Roots and all leaves"
+        ).replace("<tr>", "<tr style=color:red>", 1),
+        "[in red: Lead]",
+    ),
+    "borderless-table-beside-a-grid": (
+        "a.pdf",
+        format_grid("Oil|L|~|~Salt|~kg", "Neem|1|~|~Urea|~31", "Soy|2|~|~Lime|~9"),
+        "Neem | 1 | | Urea",
+    ),
+    "short-columns-with-plain-headings": (
+        "a.pdf",
+        format_sections("<div>{}</div>", ""),
+        "Beans\nUse 20 kg",
+    ),
+    "stacked-symbols-outside-tex": (
+        "a.pdf",
+        make_fraction_pdf([(50, 700, "y = \\("), (82, 707, 5), (82, 693, 2), (90, 700, "\\)")], []),
+        "y = (5 2)",
+    ),
 }
 
+TEXT_TABLE = format_grid("<b>Product</b>|<b>Use</b>", "Neem|Dusk", "Oil|Dawn")
+DOSE_ROWS = [["Product", "Days", "Maximum"], ["Oil", 1, 2], ["Soap", 3, 4]]
+
 # Each file's name, and its content or the HTML to print. A correct reading has no label or mark.
-NEEDLESSLY_MARKED_CASES = {
+ORDINARY_CASES = {
     "shading-as-a-quantity": ("a.docx", make_striped_table("Product (shading: 40%)")),
+    "repeated-header": ("a.pdf", TEXT_TABLE * 2),
+    "next-page-with-another-header": (
+        "a.pdf",
+        TEXT_TABLE + format_grid("<b>Pest</b>|<b>Sign</b>", "Rust|Spots"),
+    ),
+    "title-above-a-table": (
+        "a.pdf",
+        make_borderless_table([["Doses"], *DOSE_ROWS], [50, 140, 230]),
+    ),
+    "centered-title": (
+        "a.pdf",
+        make_borderless_table([["", "Dosages"], *DOSE_ROWS], [50, 140, 230]),
+    ),
+}
+
+NEEDLESSLY_MARKED_CASES = {
     "nested-bullets-in-two-colors": (
         "a.pdf",
         "<style>li::marker {color:green} li li::marker {color:blue}</style>"
@@ -233,9 +297,15 @@ def read_source(page, name, source):
     return "\n".join(read_with_page(page, name, content).pages)
 
 
-@is_known_issue
+def list_parameters(cases, open_cases):
+    return [
+        pytest.param(*case, id=name, marks=[is_known_issue] * (name in open_cases))
+        for name, case in (cases | open_cases).items()
+    ]
+
+
 @pytest.mark.parametrize(
-    ("name", "source", "expected_text"), MISREAD_CASES.values(), ids=MISREAD_CASES
+    ("name", "source", "expected_text"), list_parameters(AMBIGUOUS_CASES, MISREAD_CASES)
 )
 def test_ambiguous_layout_arrives_or_is_marked(page, page_station, name, source, expected_text):
     open_page(page, page_station.replicas[0])
@@ -243,9 +313,8 @@ def test_ambiguous_layout_arrives_or_is_marked(page, page_station, name, source,
     assert expected_text in text or has_mark(text), text
 
 
-@is_known_issue
 @pytest.mark.parametrize(
-    ("name", "source"), NEEDLESSLY_MARKED_CASES.values(), ids=NEEDLESSLY_MARKED_CASES
+    ("name", "source"), list_parameters(ORDINARY_CASES, NEEDLESSLY_MARKED_CASES)
 )
 def test_ordinary_layout_has_no_label_or_mark(page, page_station, name, source):
     open_page(page, page_station.replicas[0])

@@ -51,6 +51,25 @@ def test_radical_keeps_its_index(read_pdf):
     assert read_pdf(pdf) == [["Use (8)^(1/3) m"]]
 
 
+def test_exponent_applies_to_a_whole_root(read_pdf):
+    texts = [("F2", 77, 704, "3", 5), ("F3", 76, 708, r"\326"), ("F2", 81.5, 700, "8")]
+    pdf = make_formula_pdf([*texts, ("F2", 87.5, 705, "2", 7)], "81.5 708 6 0.4")
+    assert read_pdf(pdf) == [["((8)^(1/3))^2"]]
+
+
+def test_large_bracket_of_tex_is_marked(read_pdf):
+    font = SYMBOL_FONT.replace(b"/Symbol", b"/CMEX10 /Encoding /WinAnsiEncoding")
+    operators = rb"/F2 10 Tf (Use 2) Tj /F3 10 Tf 36 8 Td (\() Tj /F2 10 Tf 5 -8 Td (3 + 4) Tj"
+    [lines] = read_pdf(make_pdf([operators], other_objects=[font]))
+    assert "([unreadable: large symbol]" in "".join(lines)
+
+
+def test_overline_that_starts_a_text_object_has_no_mark(read_pdf):
+    operators = b"ET BT /F2 10 Tf 50 700 Td (Oil) Tj 90 0 Td (0.1) Tj ET 158 707.7 6 0.4 re f"
+    pdf = make_pdf([operators + b" BT /F2 10 Tf 158 700 Td (6) Tj"])
+    assert read_pdf(pdf) == [["Oil | 0.16\u0305"]]
+
+
 def test_radical_and_fraction_enclose_each_other(read_pdf):
     texts = [("F2", 68, 700, "2"), ("F3", 74, 715, r"\326"), ("F2", 81, 707, "9")]
     pdf = make_formula_pdf([*texts, ("F2", 81, 693, "4")], "79.5 715 9 0.4 re 81 702.5 6 0.4")

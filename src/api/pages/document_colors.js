@@ -56,9 +56,10 @@ export function getHighlightName(color) {
 }
 
 // Returns the hues to which `text` gives a meaning, as in "gray: banned", "red rows" or "in green". Such a color is
-// never decoration. A legend such as "shaded rows" names no hue, so the set then has "shaded".
+// never decoration. A legend such as "shaded rows" names no hue, so the set then has "shaded". A quantity such as
+// "shading: 40%" is no legend.
 export function listLegendHues(text) {
-  const plainText = text.replace(/\[(in \w+: |shaded [\w ]+)/g, "");
+  const plainText = text.replace(/\[(in \w+: |shaded [\w ]+)|shading: ?\d+ ?%(?! ?\p{L})/giu, "");
   const hasLegend = ([hue, words]) => {
     const prefixes = hue === "shaded" ? COLORED_NOUNS : `in|en|em|${COLORED_NOUNS}|${SHADING_WORDS}`;
     const forms = [`(${words})(\\)? ?[:=]|\\s(${COLORED_NOUNS})(?!\\p{L}))`, `(${prefixes})\\s((are|is|light)\\s)?(${words})(?!\\p{L}| (${DESCRIBED_NOUNS})(?!\\p{L}))`];

@@ -132,6 +132,7 @@ export class StyleSheet {
     const highlight = getProperty("highlight") ?? "none";
     const shading = highlight === "none" ? getShadingColor(findProperty(lists, "shd")) : (HIGHLIGHT_COLORS[highlight] ?? "unknown");
     const size = parseHalfPoints(getProperty("sz")) || DEFAULT_FONT_SIZE;
+    const isBold = isEnabled(findProperty(lists, "b"));
     const isUnderlined = (getProperty("u") ?? "none") !== "none";
     // The colors of a paragraph's style are decoration unless a legend names them, and so is that of a link.
     const ownLists = [...directLists, ...characterLists];
@@ -140,7 +141,8 @@ export class StyleSheet {
     return {
       textColor: textColor === this.#bodyColor || (isUnderlined && textColor === "blue") ? undefined : textColor,
       shading: getHighlightName(parseColor(HIGHLIGHT_COLORS[highlight]) ?? parseShading(findProperty(ownLists, "shd"))),
-      hasBodyFont: size === this.#bodySize && !isEnabled(findProperty(lists, "b")),
+      hasBodyFont: size === this.#bodySize && !isBold,
+      isBold,
       isHidden: isEnabled(findProperty(lists, "vanish")) && !hasConflict,
       isInvisible: getProperty("color")?.toUpperCase() === (shading ?? background),
       isWhite: getProperty("color")?.toUpperCase() === "FFFFFF",

@@ -16,6 +16,7 @@ const MIN_SUPERSCRIPT_RISE = 0.15;
 const MIN_SUBSCRIPT_DROP = 0.08;
 const MAX_TRACKING = 0.5;
 const MIN_NUMERATOR_RISE = 0.3; // Above its bar. An underline is closer.
+const MAX_UNDERLINE_DROP = 0.42; // TeX's underline lies below the descenders.
 const MATH_AXIS_HEIGHT = 0.25; // Of a fraction's bar above the baseline of its formula.
 const TEX_FRACTION_OFFSETS = [-0.427, 0.936]; // Of the baselines of a displayed fraction from its bar.
 const MAX_TEX_OFFSET_ERROR = 0.02;
@@ -23,6 +24,9 @@ const MIN_OVERLINE_RISE = 0.65;
 const MAX_FORMULA_HEIGHT = 3;
 const MAX_FRACTION_WIDTH_POINTS = 200;
 const MAX_FRACTION_GAP_POINTS = 8;
+const MAX_BAR_MARGIN_POINTS = 4;
+const MAX_NESTED_BAR_MARGIN_POINTS = 6;
+const MAX_NESTED_FRACTION_HEIGHT_POINTS = 24; // On each side of the outer bar.
 // Of two font sizes.
 const MAX_SCRIPT_SIZE_RATIO = 0.85;
 const MIN_SCRIPT_SIZE_RATIO = 0.4;
@@ -141,20 +145,50 @@ function joinRadicals(glyphs, rules, skipsFractions = false) {
     let start = index;
     while (continuesIndex(result[start - 1], result[start])) --start;
     const degree = result.slice(start, index).map(({text}) => text).join("").replace(/^.*[^\p{L}\d].*$/u, "($&)");
-    result.splice(end, 0, {...first, left: result[end - 1].right, right: result[end - 1].right, text: degree ? `)^(1/${degree})` : ")", operatorIndex: result[end - 1].operatorIndex});
-    result.splice(start, index + 1 - start, {...first, left: Math.min(sign.left, result[start].left), right: first.left, text: degree ? "(" : "√(", order: sign.order});
+    const [open, close] = degree && isSmallAndRaised(result[end]) ? "()" : ["", ""];
+    result.splice(end, 0, {...first, left: result[end - 1].right, right: result[end - 1].right, text: degree ? `)^(1/${degree})${close}` : ")", operatorIndex: result[end - 1].operatorIndex});
+    result.splice(start, index + 1 - start, {...first, left: Math.min(sign.left, result[start].left), right: first.left, text: degree ? `${open}(` : "√(", order: sign.order});
     index = start;
   }
   return result;
 }
 
+const hasCells = (glyphs, size) => glyphs.slice(1).some((glyph, index) => glyph.left - glyphs[index].right > MAX_DIGIT_GAP * size);
+
+// Whether the two `parts`, which are lists of glyphs, are centered on `bar`, and one is narrower by less than `maxMargin`.
+function areCenteredOn(parts, bar, maxMargin = MAX_BAR_MARGIN_POINTS) {
+  const boxes = parts.map(uniteBoxes);
+  return boxes.every((box) => Math.abs(getCenter(box)[0] - getCenter(bar)[0]) < 1.5) && getWidth(bar) < Math.max(...boxes.map(getWidth)) + maxMargin;
+}
+
+// Returns those of `bars` that divide the numerator or the denominator of the fraction at `bar`.
+function listInnerBars(bar, bars, glyphs) {
+  const isWithin = (box, outer) => box.left >= outer.left - 1 && box.right <= outer.right + 1;
+  const narrowerBars = bars.filter((other) => isWithin(other, bar) && getWidth(other) < getWidth(bar) - 1 && Math.abs(other.top - bar.top) < MAX_NESTED_FRACTION_HEIGHT_POINTS);
+  if (narrowerBars.length === 0) return [];
+  const measureDistance = (glyph) => (isWithin(glyph, bar) ? Math.abs(getCenter(glyph)[1] - bar.top) : Infinity);
+  const runs = groupAdjacent(glyphs, (glyph) => measureDistance(glyph) < MAX_NESTED_FRACTION_HEIGHT_POINTS);
+  const splitAt = (run, {top}) => groupAdjacent(run, (glyph) => getCenter(glyph)[1] < top);
+  const isFraction = (run, rule) => splitAt(run, rule).length === 2 && areCenteredOn(splitAt(run, rule), rule, MAX_NESTED_BAR_MARGIN_POINTS);
+  const fraction = runs.find((run) => run.some((glyph) => measureDistance(glyph) < glyph.size) && isFraction(run, bar)) ?? [];
+  const dividesPart = (other, part) => isFraction(part, other) && !splitAt(part, other).some((side) => hasCells(side, part[0].size));
+  return narrowerBars.filter((other) => splitAt(fraction, bar).some((part) => dividesPart(other, part.filter((glyph) => isWithin(glyph, other)))));
+}
+
+function findNearestGlyph(glyphs, bar) {
+  const measureDistance = (glyph) => Math.hypot(Math.max(glyph.left - bar.right, bar.left - glyph.right, 0), glyph.baseline - bar.top);
+  return glyphs.filter((other) => !isBlank(other)).reduce((nearest, other) => (measureDistance(other) <= measureDistance(nearest) ? other : nearest));
+}
+
 // Replaces a fraction's numerator and denominator, which are centered on their bar, with one glyph at the
-// baseline of the text beside them, if there is any.
+// baseline of the text beside them, if there is any. An uncertain or nested fraction that it leaves gets a mark.
 function joinFractions(glyphs, rules) {
   const result = [...glyphs];
   const glyphIndex = new BoxIndex(rules.length > 0 ? glyphs : []);
   const mayBeBar = (rule) => getWidth(rule) > getHeight(rule) && getWidth(rule) < MAX_FRACTION_WIDTH_POINTS && glyphIndex.findBoxes(rule, MAX_FRACTION_GAP_POINTS).length > 1;
-  for (const bar of rules.filter(mayBeBar)) {
+  const bars = rules.filter(mayBeBar);
+  const joinedBars = new Set();
+  for (const bar of bars) {
     const isNear = (glyph, size) => glyph.left >= bar.left - 1 && glyph.right <= bar.right + 1 && Math.abs(getCenter(glyph)[1] - bar.top) < 1.1 * size;
     const start = result.findIndex((glyph) => isNear(glyph, glyph.size));
     let end = start;
@@ -162,26 +196,32 @@ function joinFractions(glyphs, rules) {
     while (end >= 0 && end < result.length && isNear(result[end], Math.max(result[end].size, result[start].size))) ++end;
     const parts = groupAdjacent(result.slice(start, end), (glyph) => getCenter(glyph)[1] < bar.top);
     if (parts.length !== 2 || parts[0][0].baseline > bar.top) continue;
-    const boxes = parts.map(uniteBoxes);
-    const isCentered = boxes.every((box) => Math.abs(getCenter(box)[0] - getCenter(bar)[0]) < 1.5) && getWidth(bar) < Math.max(...boxes.map(getWidth)) + 4;
+    if (!areCenteredOn(parts, bar)) continue;
     const isBeside = (glyph) => glyph && Math.abs(getCenter(glyph)[1] - bar.top) < 0.25 * glyph.size && (glyph.right <= bar.left + 1 || glyph.left >= bar.right - 1);
     const neighbor = [result[start - 1], result[end]].find(isBeside);
     const [first] = parts[0];
     const sharesLine = (glyph) => [first, parts[1][0]].some(({baseline, size}) => Math.abs(glyph?.baseline - baseline) < 0.5 * size);
     // A narrow table has gaps between its cells, or more such rules.
-    const hasCells = (part) => part.slice(1).some((glyph, index) => glyph.left - part[index].right > MAX_DIGIT_GAP * first.size);
     const isNextRule = (rule) => rule !== bar && Math.abs(rule.top - bar.top) < MAX_FORMULA_HEIGHT * first.size && Math.abs(rule.left - bar.left) + Math.abs(rule.right - bar.right) < 1;
     // Words above a rule may be an underlined heading or a signature, so they need a distance of TeX. An exponent changes the other.
     const hasWords = parts.some((part) => /\p{L}\p{Ll}{2}/u.test(part.map(({text}) => text).join("")));
     const hasTexOffset = parts.some(([{baseline, size}], index) => Math.abs((baseline - getCenter(bar)[1]) / size - TEX_FRACTION_OFFSETS[index]) < MAX_TEX_OFFSET_ERROR);
-    const isDisplayed = (!hasWords || hasTexOffset) && !parts.some(hasCells) && !rules.some(isNextRule) && bar.top - first.baseline > MIN_NUMERATOR_RISE * first.size && ![result[start - 1], result[end]].some(sharesLine);
-    if (!isCentered || !(neighbor || isDisplayed)) continue;
+    const isDisplayed = !parts.some((part) => hasCells(part, first.size)) && !rules.some(isNextRule) && bar.top - first.baseline > MIN_NUMERATOR_RISE * first.size && ![result[start - 1], result[end]].some(sharesLine);
+    if (!neighbor && !isDisplayed) continue;
+    if (!neighbor && hasWords && !hasTexOffset) {
+      if (bar.top - first.baseline > MAX_UNDERLINE_DROP * first.size) parts[0].at(-1).unreadableConstruct = "fraction or underline";
+      continue;
+    }
+    joinedBars.add(bar);
     const [numerator, denominator] = parts.map((part) => buildChunks(joinRadicals(part, rules), new BoxIndex([])).map(formatChunk).join(" "));
     const isSimple = /^\d+$/.test(numerator) && /^\d+$/.test(denominator);
     const text = (/\d$/.test(result[start - 1]?.text) && neighbor === result[start - 1] ? " " : "") + (isSimple ? `${numerator}/${denominator}` : `(${numerator})/(${denominator})`);
     // A radical sign takes the baseline of its radicand.
     const baseline = result[start - 1]?.text === "√" ? bar.top + MATH_AXIS_HEIGHT * first.size : first.baseline;
-    result.splice(start, end - start, {...(neighbor ?? {...first, baseline, top: first.top + baseline - first.baseline, bottom: baseline}), left: bar.left - 1, right: bar.right + 1, text, order: parts[0][0].order, isStruck: false});
+    result.splice(start, end - start, {...(neighbor ?? {...first, baseline, top: first.top + baseline - first.baseline, bottom: baseline}), left: bar.left - 1, right: bar.right + 1, text, order: parts[0][0].order, isStruck: false, unreadableConstruct: undefined});
+  }
+  for (const bar of bars) {
+    if (listInnerBars(bar, bars, glyphs).some((other) => !joinedBars.has(bar) || !joinedBars.has(other))) findNearestGlyph(result, bar).unreadableConstruct = "nested fraction";
   }
   return result;
 }
@@ -253,6 +293,7 @@ export function listRuns(chunk) {
     if (growsWithinNumber) runs.push({text: "; ", isStruck: glyph.isStruck});
     if (glyph.cellDoubt) runs.push({text: markUnreadable(`${glyph.cellDoubt} that may be in two cells`)});
     runs.push({text: glyph.text, script, isStruck: glyph.isStruck, textColor: glyph.textColor, shading: glyph.shading, glyphSize: glyph.size, glyph});
+    if (glyph.unreadableConstruct) runs.push({text: markUnreadable(glyph.unreadableConstruct), isStruck: glyph.isStruck});
   });
   return runs;
 }

@@ -6,7 +6,7 @@ import {findCommonColor, labelColors} from "./document_colors.js";
 import {COLUMNS_UNCLEAR, ROWS_UNCLEAR, isHeader, isValue} from "./document_text.js";
 import {findShading} from "./pdf_colors.js";
 import {clusterHorizontally, overlapsHorizontally, uniteBoxes} from "./pdf_geometry.js";
-import {formatCells} from "./pdf_rows.js";
+import {formatCells, getRowFont} from "./pdf_rows.js";
 
 // These distances are in font sizes.
 const MAX_CLOSE_ROW_DISTANCE = 3;
@@ -20,6 +20,7 @@ const DOT_LEADER = /\.{5}|(\. ){3}\./;
 
 const listOverlapping = (cell, others) => others.filter((other) => overlapsHorizontally(cell, other));
 const listTexts = ({cells}) => cells.map(({fragments}) => fragments[0].text);
+const getFont = ({cells}) => getRowFont(cells.map(({fragments}) => fragments));
 
 function measureDistance(above, below) {
   return (below.lines[0].baseline - above.lines.at(-1).baseline) / below.lines[0].size;
@@ -221,7 +222,7 @@ function formatRow(row, rows, columns, fillIndex) {
 function buildTable(rows, fillIndex, contextRows = []) {
   const allRows = [...contextRows, ...rows];
   const columns = findColumns(allRows);
-  return {columns, rows: rows.map((row) => formatRow(row, allRows, columns, fillIndex)), sourceRows: allRows.length > 60 ? [...allRows.slice(0, 10), ...allRows.slice(-50)] : allRows};
+  return {columns, rows: rows.map((row) => ({...formatRow(row, allRows, columns, fillIndex), font: getFont(row)})), sourceRows: allRows.length > 60 ? [...allRows.slice(0, 10), ...allRows.slice(-50)] : allRows};
 }
 
 // Rows without a header may continue `previous` after a subheading or a page break, and lack one of its columns.
@@ -245,6 +246,19 @@ function formatLine({cells}) {
   return {text: texts.map((text, index) => labelColors(text, {textColor: findColor(cells[index])})).join(" | "), headingColor};
 }
 
+// Whether `line`, a row of one cell, may be a heading of some columns of the table that has `rows`. It then stands directly above
+// the header in the same font, and starts with a later column or is centered on later columns, but not on the table.
+function mayHeadColumns(line, rows) {
+  const [{cells: [cell]}, [header]] = [line, rows];
+  if (rows.length < 3 || !isHeader(listTexts(header)) || rows.every((row) => isHeader(listTexts(row))) || getFont(line) !== getFont(header)) return false;
+  const columns = measureColumns(rows);
+  const tolerance = MAX_ALIGNMENT_ERROR * line.lines[0].size;
+  const isCentered = (first, last) => Math.abs(first.left + last.right - cell.left - cell.right) < 2 * tolerance;
+  const isClose = measureDistance(line, header) < MAX_ROW_DISTANCE_RATIO * measureDistance(rows[1], rows[2]);
+  const startsSpan = (first, index) => index > 0 && (Math.abs(first.left - cell.left) < tolerance || columns.slice(index).some((last) => isCentered(first, last)));
+  return isClose && columns.some(startsSpan) && cell.left > columns[0].right && cell.right < columns.at(-1).right + tolerance && !isCentered(columns[0], columns.at(-1));
+}
+
 // Returns a block for each table and for each other row, with its `top`. Such a row's block has its `text`.
 // `context.table` is the last table before them, if any, and is updated.
 export function listBlocks(rows, fillIndex, context) {
@@ -254,9 +268,13 @@ export function listBlocks(rows, fillIndex, context) {
     if (group?.isTable && extendsTable(group.rows, row)) group.rows.push(row);
     else groups.push({rows: [row], isTable: row.cells.length > 1 && !isContentsEntry(row)});
   }
-  return groups.flatMap(({rows: groupRows, isTable}) => (isTable ? splitTables(groupRows) : [groupRows]).map((tableRows) => {
+  return groups.flatMap(({rows: groupRows, isTable}, index) => (isTable ? splitTables(groupRows) : [groupRows]).map((tableRows) => {
     const top = tableRows[0].lines[0].baseline;
-    if (!isTable) return {top, ...formatLine(tableRows[0])};
+    if (!isTable) {
+      const line = formatLine(tableRows[0]);
+      const isUnclear = tableRows[0].cells.length === 1 && groups[index + 1]?.isTable && mayHeadColumns(tableRows[0], splitTables(groups[index + 1].rows)[0]);
+      return {...line, top, text: isUnclear ? `${line.text} ${COLUMNS_UNCLEAR}` : line.text};
+    }
     const table = {...continueTable(tableRows, fillIndex, context.table), top};
     if (table.sourceRows.length > 1) context.table = table;
     return table;

@@ -6,7 +6,7 @@ import {formatChunk} from "./pdf_chunks.js";
 import {findShading} from "./pdf_colors.js";
 import {containsPoint, getCenter, getHeight, getWidth, listConnectedBoxes, uniteBoxes} from "./pdf_geometry.js";
 import {listLines} from "./pdf_lines.js";
-import {formatCells, isRowList, listRows, measureFirstWord} from "./pdf_rows.js";
+import {formatCells, getRowFont, isRowList, listRows, measureFirstWord} from "./pdf_rows.js";
 
 // These distances are in points. A double border is one border.
 const MAX_RULE_GAP = 2.5;
@@ -154,7 +154,7 @@ function buildGridTable(grid, chunks, page) {
       const {top, bottom} = bandRows.length > 1 ? uniteBoxes(row.cells.flat().filter(({spansRows}) => !spansRows)) : {top: grid.ys[index].max, bottom: grid.ys[index + 1].min};
       const colors = row.cells.map((fragments, column) => ({textColor: findCommonColor(fragments), shading: findShading({...columns[column], top, bottom}, page.fillIndex)}));
       const widths = row.cells.map((fragments) => fragments[0] && {firstWord: measureFirstWord(fragments[0]), free: fragments.at(-1).freeWidth});
-      return {texts, colors, widths, mark: isUnclear || row.isUnclear ? ROWS_UNCLEAR : undefined};
+      return {texts, colors, widths, font: getRowFont(row.cells), mark: isUnclear || row.isUnclear ? ROWS_UNCLEAR : undefined};
     });
   });
   return {columns, rows};
@@ -220,7 +220,19 @@ function readGrid(grid, chunks, grids, page) {
   const table = buildGridTable(fullGrid, tableChunks, page);
   const {left, top, right, bottom} = fullGrid;
   // The table's next page may lack the notes, so `columns` omits them.
-  return table && {table: {...table, columns: table.columns.filter((column) => column.left < grid.right - MAX_BORDER_WIDTH), left, top, right, bottom, order: innerChunks[0].order}, chunks: new Set(tableChunks)};
+  return table && {table: {...table, columns: table.columns.filter((column) => column.left < grid.right - MAX_BORDER_WIDTH), left, top, right, bottom, ys: grid.ys, order: innerChunks[0].order, lastOrder: innerChunks.findLast(({isOverlay}) => !isOverlay)?.order ?? 0}, chunks: new Set(tableChunks)};
+}
+
+// Returns one table with an empty column between `first` and `second`, as the page shows them, if their rows are painted
+// together and have the same borders. They may be one table or two. Returns null otherwise.
+function joinAlignedTables(first, second) {
+  const hasSameRows = first.rows.length === second.rows.length && first.ys.length === second.ys.length && first.ys.every(({min}, index) => Math.abs(min - second.ys[index].min) < MAX_RULE_GAP);
+  if (!hasSameRows || first.right > second.left || second.order < first.order || second.order > first.lastOrder) return null;
+  const rows = first.rows.map((row, index) => {
+    const other = second.rows[index];
+    return {...row, texts: [...row.texts, "", ...other.texts], colors: [...row.colors, {}, ...other.colors], widths: [...row.widths, undefined, ...other.widths], mark: row.mark ?? other.mark};
+  });
+  return {...first, right: second.right, columns: [...first.columns, {left: first.right, right: second.left}, ...second.columns], rows};
 }
 
 // Returns the `tables`, each also a box with an `order`, and the `chunks` outside them. A grid within another one's
@@ -235,5 +247,11 @@ export function extractGrids(chunks, rules, page) {
     tables.push(result.table);
     otherChunks = otherChunks.filter((chunk) => !result.chunks.has(chunk));
   }
-  return {tables, chunks: otherChunks};
+  const joinedTables = [];
+  for (const table of tables.sort((a, b) => a.order - b.order || 0)) {
+    const joinedTable = joinedTables.length > 0 && joinAlignedTables(joinedTables.at(-1), table);
+    if (joinedTable) joinedTables.pop();
+    joinedTables.push(joinedTable || table);
+  }
+  return {tables: joinedTables, chunks: otherChunks};
 }

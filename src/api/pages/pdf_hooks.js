@@ -19,6 +19,8 @@ const TEX_CHARACTERS = {16: "“", 17: "”", 21: "–", 22: "—", 27: "ff", 28
 const TEX_SYMBOL_CODE = /[\0-\x0d\x12\x15-\x20$'*,-9<=>MOW[\]^_`b-dl-n~-\xbf\xd6\xf6]/;
 const TEX_COMMON_CODE = /[$'*,-9MOb-dl-n\xa2-\xaa\xac\xae-\xb7\xb9\xba\xbc-\xbe]/;
 // The predefined CMaps whose character codes are Unicode, and those from a collection's glyphs to Unicode.
+// TeX's large brackets and operators hang below their baseline, so they arrive apart from their operands.
+const MATH_EXTENSION_FONT = /(^|\+)(CMEX\d|LMMathExtension|(tx|px|ntx|npx)ex)/i;
 const UNICODE_CMAP_NAME = /^Uni\w+-UCS2-H$|^Uni\w+-UTF16-H$/;
 const COLLECTION_CMAP_NAME = /^Adobe-\w+-UCS2$/;
 // Each collection starts with the printable ASCII characters.
@@ -135,7 +137,8 @@ function findGlyphText(font, {originalCharCode: code, unicode}) {
   return isSymbolCode ? (convertSymbolCode(font.name, unicode.charCodeAt(0)) ?? "\ufffd") : unicode;
 }
 
-// Returns glyphs with their `text`, `isSpace` if word spacing applies, and `width` and `size` in font sizes.
+// Returns glyphs with their `text`, `isSpace` if word spacing applies, `width` and `size` in font sizes, and
+// `unreadableConstruct` if they need a mark.
 function convertGlyphs({font}, codes) {
   if (font.error) return [...codes].map(() => ({text: "\ufffd", width: UNKNOWN_GLYPH_WIDTH, size: 1}));
   const scale = font.fontMatrix?.[0] ?? 0.001;
@@ -144,7 +147,8 @@ function convertGlyphs({font}, codes) {
   const size = maxWidth > 3 || (maxWidth > 0 && maxWidth < 0.2) ? maxWidth : 1;
   return font.charsToGlyphs(codes).map((glyph) => {
     const text = findGlyphText(font, glyph).replace(/[\0-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f\p{Co}\p{Cs}]/gu, "\ufffd");
-    return {text, isSpace: glyph.isSpace, width: glyph.width * scale, size};
+    const unreadableConstruct = MATH_EXTENSION_FONT.test(font.name) && /[^\s√\ufffd]/.test(text) ? "large symbol" : undefined;
+    return {text, isSpace: glyph.isSpace, width: glyph.width * scale, size, unreadableConstruct};
   });
 }
 

@@ -1,6 +1,6 @@
 // Executes a page's operator list, and records what it paints. Each record is a box with its `order` of painting:
 //   glyphs   `text`, the origin `x` and `y`, `angle`, `width`, `size`, `color`, `isInvisible`, `isClipped`, `isStruck`,
-//            `annotationId`, `fontName`, `letterSpacing`, and the indexes of its text object and operator in `objectIndex` and `operatorIndex`
+//            `annotationId`, `fontName`, `unreadableConstruct`, `letterSpacing`, and the indexes of its text object and operator in `objectIndex` and `operatorIndex`
 //   rules    horizontal and vertical lines, with their `color`
 //   areas    `kind` ("rectangle", "shape" or "image"), `color` (null if unknown), `isOpaque`, `isFilled` and `annotationId`
 
@@ -277,7 +277,7 @@ class Interpreter {
     this.#state.clip = intersectBoxes(this.#state.clip, transformRectangle(matrix, rectangle));
   }
 
-  #addGlyph({text, width, size}, matrix, letterSpacing, operatorIndex) {
+  #addGlyph({text, width, size, unreadableConstruct}, matrix, letterSpacing, operatorIndex) {
     const [a, b, c, d, x, y] = matrix;
     const scale = Math.hypot(a, b);
     const height = (Math.abs(a * d - b * c) / scale) * size;
@@ -293,7 +293,7 @@ class Interpreter {
       color: renderingMode === 0 ? fillColor : isStroked ? strokeColor : null,
       isInvisible: INVISIBLE_MODES.includes(renderingMode) || (isStroked ? strokeAlpha : fillAlpha) === 0,
       isStruck: false, isClipped: !containsPoint(clip, [(left + right) / 2, (top + bottom) / 2]),
-      order: this.#order++, objectIndex: this.#objectIndex, operatorIndex, annotationId, fontName,
+      order: this.#order++, objectIndex: this.#objectIndex, operatorIndex, annotationId, fontName, unreadableConstruct,
     });
   }
 

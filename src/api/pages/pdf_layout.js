@@ -1,7 +1,7 @@
 // Turns what a page shows into its text: lines, and tables with " | " between the cells of a row.
 
 import {labelCells, labelColors} from "./document_colors.js";
-import {ROWS_UNCLEAR, isHeader, isValue, removeNumbers} from "./document_text.js";
+import {COLUMNS_UNCLEAR, ROWS_UNCLEAR, isHeader, isValue, removeNumbers} from "./document_text.js";
 import {createChunk, formatChunk, labelFootnotes, listChunks} from "./pdf_chunks.js";
 import {listBlocks} from "./pdf_columns.js";
 import {BoxIndex, getCenter, getHeight, overlapsHorizontally, transformBox, transformPoint, uniteBoxes} from "./pdf_geometry.js";
@@ -54,13 +54,24 @@ function placeLabel(label, chunkIndex) {
   return {...createChunk(glyph), rectangles, isLabel: true, isOverlay: true, isTall: getHeight(label) > MAX_INLINE_HEIGHT && !label.isHeading};
 }
 
+// A line of cells directly above `table`, which has a grid, may be its header. Gives `block` the empty columns of `table`,
+// if it is such a line that omits only one.
+function alignWithGrid(block, table) {
+  if (!table?.ys || block.sourceRows?.length !== 1 || block.columns.length !== table.columns.length - 1 || table.top - block.top > block.sourceRows[0].lines[0].size) return;
+  const indexes = table.columns.map((column) => block.columns.findIndex(({left, right}) => left > column.left && right < column.right));
+  const [row] = block.rows;
+  if (indexes.filter((index) => index < 0).length !== 1 || row.texts.some((text) => /\p{L}: \S/u.test(text))) return;
+  Object.assign(row, {texts: indexes.map((index) => row.texts[index] ?? ""), colors: indexes.map((index) => row.colors[index])});
+}
+
 // Returns the blocks of one column of text from the top. A table with a grid, and a tall picture, share no line.
 function layOutFlow(flow, page, context) {
   const separateBlocks = flow.filter(({table, isTall}) => table || isTall);
   const textBoxes = extractTextBoxes(listLines(flow.filter(({table, isTall}) => !table && !isTall), page));
   const blocks = [...listBlocks(listRows(textBoxes.lines, page.ruleIndex), page.fillIndex, context), ...textBoxes.blocks];
   for (const chunk of separateBlocks) blocks.push(chunk.table ?? {top: chunk.top, text: formatChunk(chunk)});
-  return blocks.sort((a, b) => a.top - b.top);
+  blocks.sort((a, b) => a.top - b.top).forEach((block, index) => alignWithGrid(block, blocks[index + 1]));
+  return blocks;
 }
 
 function layOutFrame({chunks, rules, page}, context) {
@@ -160,7 +171,16 @@ function joinSplitRow(row, previousRows) {
   return true;
 }
 
-// A table that continues from the previous page, with only a running head before it, gets its headings again.
+// Whether `row`, which has no values and starts a page, may as well continue the body of the table that has `rows`: it has the
+// format of that body, and the header has another. A table in one format may have no header to lose.
+function mayContinueBody(row, [header, ...body]) {
+  const getFormat = ({font, colors}) => JSON.stringify([font, colors.at(-1)]);
+  const hasBodyFormat = (other) => body.some((bodyRow) => getFormat(bodyRow) === getFormat(other));
+  return isHeader(header.texts) && !hasBodyFormat(header) && hasBodyFormat(row);
+}
+
+// A table that continues from the previous page, with only a running head before it, gets its headings again, or a
+// mark if its first row may be either a header or a row.
 export function repeatHeader(blocks, previousBlocks) {
   const previous = previousBlocks.slice(-3).findLast(({rows}) => rows?.length > 1);
   const runningTexts = new Set(previousBlocks.filter((block) => !isTable(block)).map(removeDigits));
@@ -170,7 +190,9 @@ export function repeatHeader(blocks, previousBlocks) {
   const firstIndex = table.rows.findIndex((row, index) => !isRepeatedHeader(row, index));
   const continuesTable = firstIndex >= 0 && joinSplitRow(table.rows[firstIndex], previous.rows);
   const startsTable = () => isHeader(table.rows[0].texts, listValueTexts([previous.rows.at(-1), ...table.rows.slice(1)])) || hasOtherUnits(table.rows[0], previous);
-  if (firstIndex === 0 && (continuesTable || !startsTable())) table.rows.unshift(...listCurrentHeadings(previous, table.rows));
+  if (firstIndex !== 0) return;
+  if (continuesTable || !startsTable()) table.rows.unshift(...listCurrentHeadings(previous, table.rows));
+  else if (isHeader(table.rows[0].texts) && mayContinueBody(table.rows[0], previous.rows)) table.rows[0].mark ??= COLUMNS_UNCLEAR;
 }
 
 // Returns the text of `blocks`. An empty line separates two tables, so the first row of each is its header.

@@ -105,9 +105,9 @@ export function splitFlows(chunks) {
 }
 
 // Returns the indexes of the glyphs that start a text object directly after another glyph. An exponent, struck-out
-// text and, in Word, a dash start one within a cell.
+// text, an overline and, in Word, a dash start one within a cell.
 function listJunctions({glyphs}) {
-  const isJunction = (a, b) => a.objectIndex < b.objectIndex && b.size > 0.95 * a.size && a.isStruck === b.isStruck && !/[-–—−.,/]/.test(a.text + b.text);
+  const isJunction = (a, b) => a.objectIndex < b.objectIndex && b.size > 0.95 * a.size && a.isStruck === b.isStruck && !/[-–—−.,/\u0305]/.test(a.text + b.text);
   return [...glyphs.keys()].filter((index) => index > 0 && isJunction(glyphs[index - 1], glyphs[index]));
 }
 

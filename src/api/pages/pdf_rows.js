@@ -69,6 +69,12 @@ export function formatCells(cells) {
   return {texts: cells.map((fragments) => joinCellLines(fragments, isList, loneValues.length > 0)), isUnclear};
 }
 
+// Returns the name and size of the font of the last of `cells` that has text. They are lists of fragments.
+export function getRowFont(cells) {
+  const glyph = cells.flat().findLast(({isOverlay}) => !isOverlay)?.glyphs[0];
+  return `${glyph?.fontName} ${glyph?.size.toFixed(1)}`;
+}
+
 // Whether `lines`, which are painted column by column, are rows of their own.
 export function isRowList(lines) {
   const {cells} = createRow(lines);
