@@ -76,6 +76,7 @@ uint64_t FindProducers(const RequestRecord& request, size_t token_count) {
 
 // Returns the station that has computed the whole answer, if the token at `index` is its own. The
 // tokens of `expected_answer` are from an earlier station, whichever one has computed them again.
+// It serves the token records of version 0.5.0, which have no PeerRanges.
 std::string FindSoleStationName(const RequestRecord& request, size_t index) {
   return request.station_names.size() == 1 && index >= request.spec.expected_answer.size()
              ? request.station_names.front()
@@ -88,8 +89,13 @@ Verdict MakeAgreedVerdict(const RequestRecord& request, const AuditReport& repor
     return {.state = AuditState::kPassed, .outvoted_mask = outvoted_mask};
   Verdict verdict{AuditState::kFailed, report, outvoted_mask};
   if (report.finding == Finding::kWrongToken) {
-    verdict.suspect_mask = FindProducers(request, report.matched_token_count + 1);
-    if (verdict.suspect_mask == MakeProducerMask(kExternalProducerId))
+    // Stations exchange only tokens, and the earlier ones are right, so a peer is the only suspect.
+    verdict.faulty_peer_name = FindPeerName(request.peer_ranges, report.matched_token_count);
+    verdict.suspect_mask = verdict.faulty_peer_name.empty()
+                               ? FindProducers(request, report.matched_token_count + 1)
+                               : MakeProducerMask(kExternalProducerId);
+    if (verdict.faulty_peer_name.empty() &&
+        verdict.suspect_mask == MakeProducerMask(kExternalProducerId))
       verdict.faulty_peer_name = FindSoleStationName(request, report.matched_token_count);
   } else if (request.spec.source && request.spec.source->coordinator_id < kExternalProducerId) {
     verdict.suspect_mask = MakeProducerMask(request.spec.source->coordinator_id);

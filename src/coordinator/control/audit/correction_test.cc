@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/audit/audit_fixture.h"
 #include "coordinator/control/audit/audit_writes.h"
@@ -115,8 +114,7 @@ TEST_F(AuditorTest, PeerStaysInQuarantineUntilItsReleaseAndEarlierAnswersDoNotRe
   EXPECT_TRUE(is_quarantined());
 }
 
-// journal/bugs/faulty-peer-keeps-getting-jobs.md
-TEST_F(AuditorTest, KnownIssueWrongAnswerOfTwoStationsBlamesNeither) {
+TEST_F(AuditorTest, WrongAnswerOfTwoPeersBlamesThePeerOfTheWrongToken) {
   StartAuditingStation();
   for (auto& engine : engines_) engine.is_delegating = true;
   const std::string id = SubmitRequest(0, MakeSpec(300));
@@ -132,7 +130,45 @@ TEST_F(AuditorTest, KnownIssueWrongAnswerOfTwoStationsBlamesNeither) {
   RunFor(1);
   const AuditLedger& ledger = GetLog(2).GetAuditLedger();
   EXPECT_FALSE(ledger.IsPeerQuarantined("peer"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ledger.IsPeerQuarantined("faulty")), "IsPeerQuarantined");
+  EXPECT_TRUE(ledger.IsPeerQuarantined("faulty"));
+}
+
+// The answer is local, then on the faulty peer, and then on a healthy peer under a new owner.
+TEST_F(AuditorTest, WrongTokenOfAPeerBlamesNeitherEarlierNorLaterProducers) {
+  StartAuditingStation();
+  const std::string id = SubmitRequest(0, MakeSpec(300));
+  ASSERT_TRUE(RunUntil([&] { return !ReadRecord(id).answer.empty(); }));
+  for (auto& engine : engines_) {
+    engine.is_delegating = true;
+    engine.peer_name = "faulty";
+    engine.wrong_answer_index = 100;
+  }
+  ASSERT_TRUE(RunUntil([&] { return ReadRecord(id).answer.size() > 100; }));
+  for (auto& engine : engines_) {
+    engine.peer_name = "healthy";
+    engine.wrong_answer_index.reset();
+  }
+  RestartAllReplicas();
+  const RequestRecord request = AwaitAudit(id);
+  ASSERT_EQ(request.audit.state, AuditState::kFailed);
+  ASSERT_THAT(request.station_names, ::testing::ElementsAre("faulty", "healthy"));
+  EXPECT_THAT(ListQuarantinedIds(), IsEmpty());
+  const AuditLedger& ledger = GetLog(2).GetAuditLedger();
+  EXPECT_TRUE(ledger.IsPeerQuarantined("faulty"));
+  EXPECT_FALSE(ledger.IsPeerQuarantined("healthy"));
+  EXPECT_EQ(ledger.separated_answer_count, 0);
+}
+
+TEST_F(AuditorTest, WrongLocalTokenDoesNotBlameThePeerThatBeganTheAnswer) {
+  StartAuditingStation();
+  for (auto& engine : engines_) engine.is_delegating = true;
+  const std::string id = SubmitRequest(0, MakeSpec(300));
+  ASSERT_TRUE(RunUntil([&] { return !ReadRecord(id).answer.empty(); }));
+  for (auto& engine : engines_) engine.is_delegating = false;
+  engines_[0].wrong_answer_index = 290;
+  ASSERT_EQ(AwaitAudit(id).audit.state, AuditState::kFailed);
+  RunFor(1);
+  EXPECT_THAT(GetLog(2).GetAuditLedger().peer_standings, IsEmpty());
 }
 
 }  // namespace

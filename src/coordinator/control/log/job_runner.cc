@@ -167,7 +167,8 @@ void JobRunner::StartJob(const RequestEntry& entry) {
                                  .logprobs = request.logprobs,
                                  .cached_prompt_token_count = request.cached_prompt_token_count,
                                  .station_names = request.station_names,
-                                 .producer_indexes = request.producer_indexes}});
+                                 .producer_indexes = request.producer_indexes,
+                                 .peer_ranges = request.peer_ranges}});
   PublishRunningRequests();
   InferenceJob job{.request_id = request.id,
                    .tokens = spec.prompt,
@@ -200,6 +201,8 @@ void JobRunner::OnTokens(const std::vector<GeneratedToken>& tokens) {
 void JobRunner::AppendToken(Job& job, GeneratedToken token) {
   // The client has these tokens from another station, so the audit must check that station's.
   const std::vector<TokenId>& expected_answer = job.request->spec.expected_answer;
+  const bool is_from_peer =
+      token.producer_mask == 0 && token.answer_index >= expected_answer.size();
   bool is_divergent = false;
   if (token.answer_index < expected_answer.size()) {
     is_divergent = token.token != expected_answer[token.answer_index] || token.finish_reason;
@@ -214,6 +217,7 @@ void JobRunner::AppendToken(Job& job, GeneratedToken token) {
     }
     if (token.producer_mask == 0)
       output.producer_indexes.emplace(kExternalProducerId, token.answer_index);
+    AssignPeerRange(output.peer_ranges, token.answer_index, is_from_peer ? token.station_name : "");
     output.answer.push_back(token.token);
     if (!token.station_name.empty()) {
       std::erase(output.station_names, token.station_name);
@@ -283,7 +287,7 @@ void JobRunner::PlanJobCommit(Job& job, store::Transaction& transaction) const {
     transaction.puts.push_back(
         EncodeTokenRecord(*entry.record, job.output.answer, job.output.logprobs, token_index,
                           job.output.cached_prompt_token_count, job.output.station_names,
-                          job.output.producer_indexes));
+                          job.output.producer_indexes, job.output.peer_ranges));
     token_index = RoundUp(token_index + 1, GetTokensPerRecord(*entry.record));
   }
   if (job.output.outcome && token_index >= job.output.answer.size()) {

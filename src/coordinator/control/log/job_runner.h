@@ -40,6 +40,7 @@ class JobRunner {
     uint32_t cached_prompt_token_count = 0;
     std::vector<std::string> station_names;
     ProducerIndexes producer_indexes;
+    PeerRanges peer_ranges;
   };
   struct Job {
     // Whether its first or its last token awaits a commit.

@@ -22,6 +22,22 @@ inline constexpr uint32_t kExternalProducerId = 32;
 // index.
 using ProducerIndexes = std::map<uint32_t, uint32_t>;
 
+// By the index of each range's first token: the peer station that has computed that range of an
+// answer. The name is empty for local tokens, and for those whose station was not recorded.
+using PeerRanges = std::map<uint32_t, std::string>;
+
+inline std::string FindPeerName(const PeerRanges& ranges, uint32_t token_index) {
+  const auto next = ranges.upper_bound(token_index);
+  return next == ranges.begin() ? "" : std::prev(next)->second;
+}
+
+// Assigns the tokens from `first_index` on to `peer_name`.
+inline void AssignPeerRange(PeerRanges& ranges, uint32_t first_index,
+                            const std::string& peer_name) {
+  ranges.erase(ranges.lower_bound(first_index), ranges.end());
+  if (FindPeerName(ranges, first_index) != peer_name) ranges.emplace(first_index, peer_name);
+}
+
 // What one coordinator's replay has found.
 struct AuditReport {
   // The values are stored.

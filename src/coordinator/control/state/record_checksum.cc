@@ -25,6 +25,10 @@ uint64_t ComputeRecordChecksum(const RequestRecord& record) {
   if (record.audit.state == AuditState::kSkipped) return checksum;
   for (const auto& [id, index] : record.producer_indexes)
     checksum = kernels::ComputeChecksum(ViewBytes(std::array{id, index}), checksum);
+  for (const auto& [index, name] : record.peer_ranges) {
+    checksum = kernels::ComputeChecksum(ViewBytes(std::array{index}), checksum);
+    checksum = kernels::ComputeChecksum(ViewBytes(name), checksum);
+  }
   if (spec.source) checksum = kernels::ComputeChecksum(ViewBytes(spec.source->body), checksum);
   const std::string audit = SerializeAudit(record.audit);
   return kernels::ComputeChecksum(ViewBytes(audit), checksum);

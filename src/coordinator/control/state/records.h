@@ -121,6 +121,7 @@ struct RequestRecord {
   std::string outcome_reason;
   ProducerIndexes producer_indexes;
   AuditRecord audit;
+  PeerRanges peer_ranges;
 };
 
 // What an active request waits for before its next token.

@@ -271,7 +271,8 @@ store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
                                           std::span<const sampling::TokenLogprob> logprobs,
                                           size_t token_index, uint32_t cached_prompt_token_count,
                                           std::span<const std::string> station_names,
-                                          const ProducerIndexes& producer_indexes) {
+                                          const ProducerIndexes& producer_indexes,
+                                          const PeerRanges& peer_ranges) {
   const size_t token_record_size = GetTokensPerRecord(request);
   const size_t first_index = token_index - token_index % token_record_size;
   const auto tokens =
@@ -284,6 +285,13 @@ store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
   for (const auto& [id, index] : producer_indexes) {
     value.add_producer_ids(id);
     value.add_producer_indexes(index);
+  }
+  for (auto range = peer_ranges.begin(); range != peer_ranges.end(); ++range) {
+    const auto next = std::next(range);
+    if (range->first >= first_index + tokens.size()) break;
+    if (next != peer_ranges.end() && next->first <= first_index) continue;
+    value.add_peer_range_indexes(std::max<size_t>(range->first, first_index));
+    value.add_peer_range_names(range->second);
   }
   const size_t stride = request.spec.parameters.GetLogprobCount();
   for (const sampling::TokenLogprob& entry :
@@ -314,6 +322,13 @@ Status DecodeTokenRecord(const store::KeyChange& change, RequestRecord& request)
   for (int index = 0; index < value.producer_ids_size(); ++index) {
     if (value.producer_ids(index) > kExternalProducerId) return MakeDamageError(change);
     request.producer_indexes.emplace(value.producer_ids(index), value.producer_indexes(index));
+  }
+  if (value.peer_range_indexes_size() != value.peer_range_names_size())
+    return MakeDamageError(change);
+  AssignPeerRange(request.peer_ranges, value.first_index(), "");
+  for (int index = 0; index < value.peer_range_indexes_size(); ++index) {
+    AssignPeerRange(request.peer_ranges, value.peer_range_indexes(index),
+                    value.peer_range_names(index));
   }
   return {};
 }

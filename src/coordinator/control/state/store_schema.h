@@ -142,7 +142,8 @@ store::Transaction::Put EncodeTokenRecord(const RequestRecord& request,
                                           std::span<const sampling::TokenLogprob> logprobs,
                                           size_t token_index, uint32_t cached_prompt_token_count,
                                           std::span<const std::string> station_names = {},
-                                          const ProducerIndexes& producer_indexes = {});
+                                          const ProducerIndexes& producer_indexes = {},
+                                          const PeerRanges& peer_ranges = {});
 store::Transaction::Put EncodeOutcome(std::string_view id, RequestState state,
                                       std::string_view outcome_reason = {});
 store::Transaction::Put EncodeUndelivered(std::string_view id);

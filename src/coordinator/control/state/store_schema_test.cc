@@ -27,5 +27,21 @@ TEST(StoreSchemaTest, NodeRecordIsNoDamageForAnEarlierVersion) {
   EXPECT_EQ(*DecodeNode(change), std::pair(node, record));
 }
 
+TEST(StoreSchemaTest, TokenRecordOfAnEarlierVersionNamesNoPeerForItsTokens) {
+  const uint32_t size = kTokensPerRecord;
+  const std::vector<TokenId> answer(3 * size);
+  RequestRecord request{.id = "id"};
+  const auto apply_record = [&](uint32_t token_index, const PeerRanges& ranges) {
+    const auto put = EncodeTokenRecord(request, answer, {}, token_index, 0, {}, {}, ranges);
+    EXPECT_TRUE(DecodeTokenRecord({.key = put.key, .value = put.value}, request).IsOk());
+  };
+  const PeerRanges ranges = {{1, "north"}, {size + 1, ""}, {size + 2, "south"}};
+  for (const uint32_t index : {0U, size, 2 * size}) apply_record(index, ranges);
+  EXPECT_EQ(request.peer_ranges, ranges);
+  apply_record(2 * size, {});
+  EXPECT_EQ(FindPeerName(request.peer_ranges, 2 * size - 1), "south");
+  EXPECT_EQ(FindPeerName(request.peer_ranges, 2 * size), "");
+}
+
 }  // namespace
 }  // namespace codedlm::coordinator
