@@ -1,5 +1,6 @@
 #include "coordinator/health/health_exchange.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -85,6 +86,18 @@ TEST_F(HealthExchangeTest, ConnectingCoordinatorGetsThePeersSummariesAtOnce) {
   ASSERT_EQ(ObserveSouth(seconds(6)).summary.url(), "");
   network_.HealPartitions();
   EXPECT_EQ(ObserveSouth(seconds(1)).summary.url(), "https://south");
+}
+
+// journal/bugs/restarted-coordinator-lists-no-peers.md
+TEST_F(HealthExchangeTest, KnownIssueRestartOfAllCoordinatorsForgetsASilentPeersAddress) {
+  for (uint32_t node = 3; node < 6; ++node) nodes_[node].summary.set_url("https://south");
+  ASSERT_EQ(ObserveSouth(seconds(6)).summary.url(), "https://south");
+  for (uint32_t node = 3; node < 6; ++node) nodes_[node].loop.PauseTasks();
+  ASSERT_EQ(ObserveSouth(seconds(20)).summary.url(), "https://south");
+  for (uint32_t node = 0; node < 3; ++node) nodes_.pop_front();
+  for (const uint32_t id : {2, 1, 0}) nodes_.emplace_front(scheduler_, network_, 0, id);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ObserveSouth(seconds(6)).summary.url(), "https://south"),
+                          "url()");
 }
 
 TEST_F(HealthExchangeTest, MajorityOverridesAnIsolatedCoordinator) {
