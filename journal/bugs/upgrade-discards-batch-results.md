@@ -5,6 +5,9 @@
 - **Cause.** The first new result deleted all answers without a `model_digest`, whatever their model was.
 - **Fix.** The runner gives such a batch the station's model at its first tick, also during a drain. It deletes the results only if an answer's `system_fingerprint` names another model.
 - **Cost.** One scan of the batch's answers.
-- **Open.** Responses and Messages name no fingerprint, so such a batch keeps two models' answers if the model changed under 0.5.0, as it would have there. `KnownIssueResponsesAndMessagesOfAnotherModelAreKept` shows it.
-  Their `model` does not tell two imports with one name apart, their requests may have expired, and computing them all again is the loss above.
-- **Test.** The other tests of `UpgradedBatchTest`.
+- **Responses and Messages** name no fingerprint, so the first fix kept two models' answers if the model had changed under 0.5.0. Such an answer's model is now that of its retained request.
+  Without that request, another `model` name proves a change, and a maintenance record that has no installed model or predates the batch rules out an installation.
+  Any other answer moves to the error file as `model_unknown`, with its response. Computing it again would be the loss above, because 0.6.0 may refuse its line.
+- **Cost of that.** The store of 0.5.0 does not say when the model last changed. On a station with an installed model, a drain or a re-encoding during the batch therefore moves the answers of expired requests too.
+  Requests expire after a day by default, or earlier on a busy station. If `model_directory` was replaced under 0.5.0 by another model of the same name, without an installation, only a retained request shows that.
+- **Test.** The tests of `UpgradedBatchTest`.

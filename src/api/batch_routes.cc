@@ -92,6 +92,10 @@ batch::RunnerServices MakeRunnerServices(ApiContext& context, const std::vector<
           [&context](const std::string& user) {
             return context.options.registry != nullptr &&
                    context.options.registry->IsMemberRevoked(user);
+          },
+          [&context](const Digest& digest) {
+            const coordinator::SharedModel model = context.options.models->FindModel(digest);
+            return model ? model->name : "";
           }};
 }
 

@@ -12,6 +12,7 @@
 #include "api/route.h"
 #include "base/parameter_error.h"
 #include "base/random.h"
+#include "batch/batch_runner.h"
 #include "coordinator/generator/cache_scope.h"
 #include "request/api_dialect.h"
 #include "schema/exact_json.h"
@@ -150,6 +151,24 @@ Status FitToMemory(const ApiContext& context, const coordinator::ServedModel& mo
     if (fitting_limit > 0) limit = fitting_limit;
   }
   return check_fit(limit);
+}
+
+// For a request that does not fit the memory: whether it would fit at the configured k.
+bool ExceedsOnlyLoweredLimit(const ApiContext& context, const coordinator::ServedModel& model,
+                             const ParsedRequest& request) {
+  const station::CoordinatorConfig& config = context.options.config;
+  const uint32_t token_count =
+      request.spec.prompt.size() +
+      (request.has_flexible_limit ? 1 : request.spec.parameters.max_token_count);
+  const auto plan = model.code_limits.plans.find(config.data_shard_count);
+  if (plan == model.code_limits.plans.end() || !plan->second.CheckSessionFits(token_count).IsOk())
+    return false;
+  // At the configured k, only the devices' reported memory lowers the limit, and that may last.
+  const coordinator::MaintenanceRecord record =
+      context.log.GetMaintenanceRecord().value_or(coordinator::MaintenanceRecord());
+  return !model.check_memory_fit(token_count).IsOk() || record.is_reencoding ||
+         record.GetDataShardCount(config.device_count, config.data_shard_count) <
+             config.data_shard_count;
 }
 
 Result<size_t> ParseLastEventId(const net::HttpRequest& request,
@@ -329,11 +348,9 @@ class RequestRoutes {
 
   // The body may have been valid for the model, the limits or the version that acknowledged it.
   void RejectUnlessRepeated(const RouteCall& call, const std::optional<BodyDigests>& digests,
-                            const Status& error) {
+                            const net::HttpResponse& rejection) {
     const std::string key(net::GetHeader(call.request.headers, "idempotency-key"));
-    if (key.empty() || !digests) {
-      return call.responder->SendResponse(MakeValidationResponse(error));
-    }
+    if (key.empty() || !digests) return call.responder->SendResponse(rejection);
     context_.log.GetKeyedRequest(
         {.user = call.user, .body_digest = digests->exact, .former_body_digest = digests->former},
         key, guard_.WrapCallback([=, this](const Result<coordinator::SharedRequest>& request) {
@@ -341,7 +358,7 @@ class RequestRoutes {
           if (request.IsOk()) return DeliverAnswer(call, *request);
           const bool is_unknown = request.GetStatus().GetCode() == StatusCode::kUnavailable;
           call.responder->SendResponse(is_unknown ? MakeErrorResponse(request.GetStatus())
-                                                  : MakeValidationResponse(error));
+                                                  : rejection);
         }));
   }
 
@@ -349,8 +366,13 @@ class RequestRoutes {
   void SubmitRequest(RouteCall call, BodyFormat format, const coordinator::ServedModel& model,
                      Result<ParsedRequest> parsed, const std::optional<BodyDigests>& digests) {
     Status status = parsed.IsOk() ? FitToMemory(context_, model, *parsed) : parsed.GetStatus();
+    if (!status.IsOk() && parsed.IsOk() && !call.batch_id.empty() &&
+        ExceedsOnlyLoweredLimit(context_, model, *parsed)) {
+      return RejectUnlessRepeated(
+          call, digests, MakeErrorResponse({503, batch::kLoweredLimitCode, status.GetMessage()}));
+    }
     if (status.IsOk()) status = CheckNewStreamOffset(call.request, parsed->spec);
-    if (!status.IsOk()) return RejectUnlessRepeated(call, digests, status);
+    if (!status.IsOk()) return RejectUnlessRepeated(call, digests, MakeValidationResponse(status));
     if (RejectRevokedKey(context_, call)) return;
     if (digests) {
       parsed->spec.body_digest = digests->exact;

@@ -169,32 +169,89 @@ void PlanRestart(BatchValue batch, const std::string& model_digest, store::Trans
   step.puts.push_back(EncodeRecord(batch));
 }
 
-// For the answers that version 0.5.0 has stored. Responses and Messages name no fingerprint.
-Result<bool> HasAnswerOfAnotherModel(const ValueTree& values, const BatchValue& batch,
-                                     const std::string& model_digest) {
-  constexpr std::string_view kPrefix = R"("system_fingerprint":")";
-  const std::string fingerprint =
-      coordinator::FormatModelFingerprint(ReadDigest(model_digest).value_or(Digest()));
-  const std::string directory = UserKeys(batch.header().user())
-                                    .MakeDataDirectory(MakeResultFileId(batch, /*is_error=*/false));
-  for (const ValueTree::Entry& entry : values.ListEntries(directory)) {
-    CODEDLM_ASSIGN_OR_RETURN(const std::string_view text, entry.DecodeContent());
-    const size_t index = text.find(kPrefix);
-    if (index != std::string_view::npos &&
-        !text.substr(index + kPrefix.size()).starts_with(fingerprint))
-      return true;
-  }
-  return false;
+enum class ModelMatch { kSame, kOther, kUnknown };
+
+// Returns the text of `line` that follows the first `prefix`, if there is one.
+std::optional<std::string_view> FindTextAfter(std::string_view line, std::string_view prefix) {
+  const size_t index = line.find(prefix);
+  if (index == std::string_view::npos) return std::nullopt;
+  return line.substr(index + prefix.size());
 }
 
-// Gives `batch` the `model_digest`, and returns true, unless it has answers of another model.
-Result<bool> TryAssignModel(const ValueTree& values, BatchValue& batch,
-                            const std::string& model_digest) {
-  if (!batch.model_digest().empty()) return batch.model_digest() == model_digest;
-  CODEDLM_ASSIGN_OR_RETURN(const bool has_other_answer,
-                           HasAnswerOfAnotherModel(values, batch, model_digest));
-  if (!has_other_answer) batch.set_model_digest(model_digest);
-  return !has_other_answer;
+// For an output line that version 0.5.0 has stored. Responses and Messages name no fingerprint.
+ModelMatch CompareAnswerModel(const StationState& state, const BatchValue& batch,
+                              std::string_view line, const Digest& digest,
+                              const std::string& model_name) {
+  if (const auto text = FindTextAfter(line, R"("system_fingerprint":")")) {
+    return text->starts_with(coordinator::FormatModelFingerprint(digest)) ? ModelMatch::kSame
+                                                                          : ModelMatch::kOther;
+  }
+  const std::string_view id = FindTextAfter(line, R"("request_id":")").value_or("");
+  if (const auto* entry = state.FindRequest(std::string(id.substr(0, id.find('"')))))
+    return entry->record->model_digest == digest ? ModelMatch::kSame : ModelMatch::kOther;
+  if (!model_name.empty() && FindTextAfter(line, R"("model":")") &&
+      !FindTextAfter(line, R"("model":)" + FormatJson(model_name))) {
+    return ModelMatch::kOther;
+  }
+  // Each installation and each switch writes the maintenance record.
+  const bool may_have_switched =
+      state.GetMaintenance().model_digest != coordinator::kNoModel &&
+      state.GetKeyRevision(coordinator::kMaintenanceKey) > batch.header().creation_revision();
+  return may_have_switched ? ModelMatch::kUnknown : ModelMatch::kSame;
+}
+
+// Moves the output line `text` of `entry` to the error file. It keeps its response.
+void PlanUnknownModelError(const ValueTree::Entry& entry, std::string_view text, BatchValue& batch,
+                           store::Transaction& step) {
+  const UserKeys keys(batch.header().user());
+  const std::string line_key =
+      entry.key.substr(keys.MakeDataDirectory(MakeResultFileId(batch, /*is_error=*/false)).size());
+  const LineResult error{
+      .is_error = true,
+      .text = std::string(text.substr(0, text.rfind(R"(,"error":null)"))) +
+              R"(,"error":{"code":"model_unknown","message":"version 0.5.0 did not record )"
+              R"(which model wrote this response"}})"
+              "\n"};
+  step.deleted_prefixes.push_back(entry.key);
+  step.puts.push_back(coordinator::EncodeBytes(
+      keys.MakeDataDirectory(MakeResultFileId(batch, /*is_error=*/true)) + line_key, error.text));
+  batch.mutable_outputs()->set_line_count(batch.outputs().line_count() - 1);
+  batch.mutable_outputs()->set_byte_count(batch.outputs().byte_count() - text.size());
+  AddResultTotals(error, batch);
+}
+
+// Gives `batch` the `model_digest` if all its answers are of that model. Otherwise it adds writes
+// to the empty `step` that remove other answers from the output file.
+Status PlanModelAssignment(const StationState& state, const std::string& model_digest,
+                           const std::string& model_name, BatchValue& batch,
+                           store::Transaction& step) {
+  if (batch.model_digest() == model_digest) return {};
+  const auto restart_batch = [&] {
+    step.puts.clear();
+    step.deleted_prefixes.clear();
+    PlanRestart(batch, model_digest, step);
+    return Status();
+  };
+  if (!batch.model_digest().empty()) return restart_batch();
+  const Digest digest = ReadDigest(model_digest).value_or(Digest());
+  const std::string directory = UserKeys(batch.header().user())
+                                    .MakeDataDirectory(MakeResultFileId(batch, /*is_error=*/false));
+  size_t bytes = 0;
+  for (const ValueTree::Entry& entry : state.GetBatchValues().ListEntries(directory)) {
+    if (bytes >= kMaxCommitBytes || step.puts.size() == kMaxCommitPutCount) break;
+    CODEDLM_ASSIGN_OR_RETURN(const std::string_view text, entry.DecodeContent());
+    const ModelMatch match = CompareAnswerModel(state, batch, text, digest, model_name);
+    if (match == ModelMatch::kOther) return restart_batch();
+    if (match == ModelMatch::kSame) continue;
+    PlanUnknownModelError(entry, text, batch, step);
+    bytes += text.size();
+  }
+  if (step.puts.empty()) {
+    batch.set_model_digest(model_digest);
+  } else {
+    step.puts.push_back(EncodeRecord(batch));
+  }
+  return {};
 }
 
 Status PlanResults(const StationState& state, BatchValue batch,
@@ -285,7 +342,7 @@ Mutation MakeBatchCreation(const BatchValue& batch) {
 
 Mutation MakeResultCommit(const BatchValue& batch,
                           std::shared_ptr<const std::vector<LineResult>> results,
-                          int64_t unix_seconds) {
+                          int64_t unix_seconds, const std::string& model_name) {
   const std::string key = MakeRecordKey(batch);
   std::string model_digest;
   for (const LineResult& result : *results) {
@@ -296,28 +353,22 @@ Mutation MakeResultCommit(const BatchValue& batch,
     CODEDLM_ASSIGN_OR_RETURN(BatchValue current, ReadRecord<BatchValue>(values, key));
     if (current.state() != BatchValue::ACTIVE) return {};
     if (!model_digest.empty()) {
-      CODEDLM_ASSIGN_OR_RETURN(const bool has_model, TryAssignModel(values, current, model_digest));
-      if (!has_model) {
-        PlanRestart(std::move(current), model_digest, step);
-        return {};
-      }
+      CODEDLM_RETURN_IF_ERROR(PlanModelAssignment(state, model_digest, model_name, current, step));
+      if (!step.puts.empty()) return {};
     }
     return PlanResults(state, std::move(current), *results, unix_seconds, step);
   });
 }
 
-Mutation MakeModelAssignment(const BatchValue& batch, const std::string& model_digest) {
+Mutation MakeModelAssignment(const BatchValue& batch, const std::string& model_digest,
+                             const std::string& model_name) {
   const std::string key = MakeRecordKey(batch);
   return MakeMutation(key, [=](const StationState& state, store::Transaction& step) -> Status {
     const ValueTree& values = state.GetBatchValues();
     CODEDLM_ASSIGN_OR_RETURN(BatchValue current, ReadRecord<BatchValue>(values, key));
     if (current.state() != BatchValue::ACTIVE || !current.model_digest().empty()) return {};
-    CODEDLM_ASSIGN_OR_RETURN(const bool has_model, TryAssignModel(values, current, model_digest));
-    if (has_model) {
-      step.puts.push_back(EncodeRecord(current));
-    } else {
-      PlanRestart(std::move(current), model_digest, step);
-    }
+    CODEDLM_RETURN_IF_ERROR(PlanModelAssignment(state, model_digest, model_name, current, step));
+    if (step.puts.empty()) step.puts.push_back(EncodeRecord(current));
     return {};
   });
 }

@@ -40,11 +40,13 @@ struct LineResult {
 // transaction that stores a result also records the delivery of its request.
 coordinator::Mutation MakeResultCommit(const proto::BatchValue& batch,
                                        std::shared_ptr<const std::vector<LineResult>> results,
-                                       int64_t unix_seconds);
+                                       int64_t unix_seconds, const std::string& model_name = "");
 // For a batch that version 0.5.0 has started, and so has no model_digest. Deletes its results only
-// if an answer's system_fingerprint names another model.
+// if an answer is provably of another model. An answer whose model cannot be established moves to
+// the error file. `model_name` is empty if it is unknown.
 coordinator::Mutation MakeModelAssignment(const proto::BatchValue& batch,
-                                          const std::string& model_digest);
+                                          const std::string& model_digest,
+                                          const std::string& model_name);
 // `error_code` is empty if a user cancels the batch.
 coordinator::Mutation MakeBatchCancellation(const proto::BatchValue& batch, int64_t unix_seconds,
                                             std::string error_code = "",

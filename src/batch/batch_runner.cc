@@ -10,11 +10,16 @@ namespace {
 
 constexpr Duration kRunnerTickInterval = std::chrono::milliseconds(500);
 constexpr Duration kLineRetryDelay = std::chrono::seconds(2);
+constexpr Duration kRescanDelay = std::chrono::seconds(10);
+
+Json ReadErrorCode(const LineResponse& response) {
+  const Result<Json> body = ParseJsonObject(response.status == 200 ? "{}" : response.body);
+  return body.IsOk() ? GetMember(GetMember(*body, "error"), "code") : Json();
+}
 
 // Each of these errors ends a request, whatever its body is.
 bool NeedsNewRequest(const LineResponse& response) {
-  const Result<Json> body = ParseJsonObject(response.status == 200 ? "{}" : response.body);
-  const Json code = body.IsOk() ? GetMember(GetMember(*body, "error"), "code") : Json();
+  const Json code = ReadErrorCode(response);
   return code == "request_refused" || code == "request_cancelled" || code == "model_changed" ||
          code == "audit_failed";
 }
@@ -110,10 +115,10 @@ Status BatchRunner::UpdateRuns(const coordinator::StationStatus& station) {
   }
   std::erase_if(runs_, [&](const auto& entry) {
     const Run& run = entry.second;
-    // If the batch is still active, the store has lost results, which a new run finds.
+    // If the batch is still active, a new run finds the skipped lines and the lost results.
     const bool has_no_line =
         run.open_lines.empty() && run.waiting_lines.empty() && FindNextChunk(run) == nullptr;
-    return has_no_line || !active_ids.contains(entry.first);
+    return (has_no_line && loop_.GetTime() >= run.rescan_time) || !active_ids.contains(entry.first);
   });
   CancelObsoleteRequests(active_ids);
   ReleaseObsoleteAnswers(active_ids);
@@ -124,7 +129,8 @@ Status BatchRunner::UpdateRuns(const coordinator::StationStatus& station) {
 void BatchRunner::AssignMissingModel(const proto::BatchValue& batch) {
   if (batch.model_digest().empty() && batch.outputs().line_count() > 0 &&
       model_digest_ != coordinator::kNoModel) {
-    CommitOnce(MakeModelAssignment(batch, std::string(ViewText(model_digest_))));
+    CommitOnce(MakeModelAssignment(batch, std::string(ViewText(model_digest_)),
+                                   services_.find_model_name(model_digest_)));
   }
 }
 
@@ -261,6 +267,11 @@ void BatchRunner::StartLines() {
 void BatchRunner::HandleResponse(Run& run, uint32_t line_number, const LineResponse& response) {
   Line& line = run.open_lines.at(line_number);
   line.call.reset();
+  if (ReadErrorCode(response) == kLoweredLimitCode) {
+    run.rescan_time = loop_.GetTime() + kRescanDelay;
+    run.open_lines.erase(line_number);
+    return;
+  }
   const coordinator::RequestEntry* entry = log_.GetState().FindRequest(response.request_id);
   const bool has_former_model = entry != nullptr && entry->record->model_digest != model_digest_;
   const bool needs_new_request = has_former_model || NeedsNewRequest(response);
@@ -288,7 +299,9 @@ void BatchRunner::CommitResults(Run& run) {
     CommitResults(run);
     StartLines();
   };
-  log_.CommitUserChange("", MakeResultCommit(run.batch, run.commit_results, GetUnixSeconds(loop_)),
+  log_.CommitUserChange("",
+                        MakeResultCommit(run.batch, run.commit_results, GetUnixSeconds(loop_),
+                                         services_.find_model_name(model_digest_)),
                         run.guard.WrapCallback(on_done));
 }
 

@@ -14,6 +14,9 @@
 
 namespace codedlm::batch {
 
+// The error code for a line that fits the memory of the configured k, but not that of the present.
+inline constexpr const char* kLoweredLimitCode = "request_limit_lowered";
+
 struct LineResponse {
   unsigned status = 0;
   std::string request_id;  // Empty if the call has not become a request.
@@ -30,6 +33,8 @@ struct RunnerServices {
   std::function<void(const std::string& user, ComputeTask task)> run_on_worker;
   // The revocation of a name or an ID names no user, so only the registry can apply it.
   std::function<bool(const std::string& user)> is_member_revoked = [](auto&) { return false; };
+  // Returns an empty name for a model that the coordinator lacks.
+  std::function<std::string(const Digest& model_digest)> find_model_name;
 };
 
 // While its coordinator is the assigner, it is a client that submits the lines of all active
@@ -65,6 +70,8 @@ class BatchRunner {
     std::shared_ptr<const std::vector<LineResult>> commit_results;
     bool is_committing = false;
     TimePoint retry_time;  // No line starts before it.
+    // A line was skipped for kLoweredLimitCode. The next run repeats it, and starts no earlier.
+    TimePoint rescan_time;
     CallbackGuard guard;
   };
 

@@ -3,7 +3,6 @@
 #include "batch/batch_runner.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
 
@@ -29,7 +28,9 @@ class BatchRunnerTest : public coordinator::RequestLogTest {
     };
     runners_[id].emplace(
         loops_[id], GetLog(id),
-        RunnerServices{std::bind_front(&BatchRunnerTest::StartCall, this, id), run_on_worker});
+        RunnerServices{.start_call = std::bind_front(&BatchRunnerTest::StartCall, this, id),
+                       .run_on_worker = run_on_worker,
+                       .find_model_name = [](const Digest&) { return "model"; }});
   }
 
   void KillCoordinator(uint32_t id) {
@@ -58,6 +59,7 @@ class BatchRunnerTest : public coordinator::RequestLogTest {
     };
     const coordinator::RequestSpec spec = MakeLineSpec(batch, Json::parse(body)["seed"]);
     if (const std::optional<LineResponse> rejection = FindRejection(id, spec)) {
+      ++rejection_count_;
       loops_[id].PostTask([=, weak = std::weak_ptr(subscription)] {
         if (!weak.expired()) on_done(*rejection);
       });
@@ -76,7 +78,7 @@ class BatchRunnerTest : public coordinator::RequestLogTest {
     if (std::exchange(is_next_request_lost_, false)) return LineResponse{404};
     const uint64_t token_count = spec.prompt.size() + spec.parameters.max_token_count;
     if (GetLog(id).CheckCapacity(options_.model_digest, token_count).IsOk()) return std::nullopt;
-    return LineResponse{400, "", R"({"error":{"code":"context_length_exceeded"}})"};
+    return LineResponse{503, "", FormatJson({{"error", {{"code", kLoweredLimitCode}}}})};
   }
 
   coordinator::RequestSpec MakeLineSpec(const BatchValue& batch, uint64_t seed) const {
@@ -105,7 +107,7 @@ class BatchRunnerTest : public coordinator::RequestLogTest {
   proto::RecordHeader MakeHeader(const std::string& user) {
     proto::RecordHeader header;
     header.set_id(fmt::format("{:04}", ++record_count_));
-    header.set_creation_revision(record_count_);
+    header.set_creation_revision(GetLog(2).GetRevision());
     header.set_user(user);
     header.set_retention_seconds(120);
     return header;
@@ -174,6 +176,7 @@ class BatchRunnerTest : public coordinator::RequestLogTest {
   uint32_t token_count_ = 20;
   size_t padding_size_ = 0;
   int record_count_ = 0;
+  int rejection_count_ = 0;
   bool is_next_request_lost_ = false;
 };
 
@@ -251,8 +254,7 @@ TEST_F(BatchRunnerTest, LineIsRepeatedAfterA404) {
   EXPECT_FALSE(is_next_request_lost_);
 }
 
-// journal/bugs/lower-k-fails-batch-lines.md
-TEST_F(BatchRunnerTest, KnownIssueLineFailsWhileALowerKShortensTheRequestLimit) {
+TEST_F(BatchRunnerTest, LineWaitsWhileALowerKShortensTheRequestLimit) {
   const auto set_request_limit = [&](uint32_t token_count) {
     for (uint32_t id = 0; id < 3; ++id) {
       GetLog(id).SetGeneratorModel(options_.model_digest, {.max_request_token_count = token_count},
@@ -263,9 +265,10 @@ TEST_F(BatchRunnerTest, KnownIssueLineFailsWhileALowerKShortensTheRequestLimit) 
   set_request_limit(token_count_);
   const BatchValue batch = CreateBatch(1);
   RunFor(5);
+  EXPECT_EQ(rejection_count_, 1);
   set_request_limit(2 * token_count_);
   ASSERT_TRUE(RunUntil([&] { return ReadBatch(batch).state() == BatchValue::COMPLETED; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ReadBatch(batch).errors().line_count(), 0), "errors()");
+  ExpectAllResults(batch, 1);
   ExpectAllResults(CreateBatch(1), 1);
 }
 
@@ -355,6 +358,23 @@ class UpgradedBatchTest : public BatchRunnerTest {
     return batch;
   }
 
+  // Returns an answer of the Responses API as version 0.5.0 stores it.
+  static LineResult MakeFormerResult(uint32_t number, const std::string& request_id) {
+    return {.line_number = number,
+            .text = fmt::format(R"({{"line":{},"response":{{"status_code":200,"request_id":"{}",)"
+                                R"("body":{{"model":"model","error":null}}}},"error":null}})"
+                                "\n",
+                                number, request_id)};
+  }
+
+  void RecordInstallation() {
+    const auto update = [digest = GetModelDigest()](coordinator::MaintenanceRecord& record) {
+      record.model_digest = digest;
+      record.installation_count = 1;
+    };
+    ASSERT_TRUE(CommitChange(coordinator::MakeMaintenanceUpdate(update)).IsOk());
+  }
+
   Digest GetModelDigest() { return GetLog(2).GetStationStatus().coordinators[2].model_digest; }
 };
 
@@ -378,13 +398,68 @@ TEST_F(UpgradedBatchTest, AnswersOfAnotherModelAreComputedAgain) {
   ExpectAllResults(batch, 2);
 }
 
-// journal/bugs/upgrade-discards-batch-results.md
-TEST_F(UpgradedBatchTest, KnownIssueResponsesAndMessagesOfAnotherModelAreKept) {
+TEST_F(UpgradedBatchTest, ResponsesAndMessagesWithAnotherModelNameAreComputedAgain) {
   for (const Json& body : {Json{{"object", "response"}, {"model", "former-model"}},
                            Json{{"type", "message"}, {"model", "former-model"}}}) {
     const BatchValue batch = CreateStartedBatch(body);
     ASSERT_TRUE(RunUntil([&] { return !ReadBatch(batch).model_digest().empty(); }));
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(HasResult(GetValues(), batch, 1)), "HasResult");
+    EXPECT_FALSE(HasResult(GetValues(), batch, 1));
+  }
+}
+
+TEST_F(UpgradedBatchTest, RetainedRequestEstablishesTheModelOfAnAnswer) {
+  const std::string id = SubmitRequest(0, MakeSpec(5));
+  RunFor(5);
+  SetPauseReason("no devices");
+  for (auto& runner : runners_) runner.reset();
+  for (const Digest& digest : {GetModelDigest(), Digest{7}}) {
+    const BatchValue batch = CreateBatch(2);
+    ASSERT_TRUE(CommitResults(batch, {MakeFormerResult(1, id)}).IsOk());
+    RecordInstallation();
+    ASSERT_TRUE(
+        CommitChange(MakeModelAssignment(batch, std::string(ViewText(digest)), "model")).IsOk());
+    EXPECT_EQ(ReadBatch(batch).outputs().line_count(), digest == GetModelDigest() ? 1 : 0);
+    EXPECT_EQ(ReadBatch(batch).errors().line_count(), 0);
+  }
+}
+
+TEST_F(UpgradedBatchTest, InstallationBeforeTheBatchLeavesItsAnswersInTheOutputFile) {
+  RecordInstallation();
+  SetPauseReason("no devices");
+  const BatchValue batch = CreateBatch(2);
+  ASSERT_TRUE(CommitResults(batch, {MakeFormerResult(1, "expired")}).IsOk());
+  ASSERT_TRUE(RunUntil([&] { return !ReadBatch(batch).model_digest().empty(); }));
+  EXPECT_EQ(ReadBatch(batch).outputs().line_count(), 1);
+}
+
+TEST_F(UpgradedBatchTest, AnswerOfAnUnknownModelMovesToTheErrorFileWithItsResponse) {
+  SetPauseReason("no devices");
+  const BatchValue batch = CreateBatch(101);
+  RecordInstallation();
+  for (auto& runner : runners_) runner.reset();
+  std::vector<LineResult> results;
+  for (uint32_t number = 1; number <= 100; ++number)
+    results.push_back(MakeFormerResult(number, "expired"));
+  ASSERT_TRUE(CommitResults(batch, results).IsOk());
+  for (uint32_t id = 0; id < 3; ++id) StartRunner(id);
+  SetPauseReason("");
+  ASSERT_TRUE(RunUntil([&] { return ReadBatch(batch).state() == BatchValue::COMPLETED; }));
+  for (const bool is_error : {false, true}) {
+    const auto entries = GetValues().ListEntries(
+        UserKeys("user").MakeDataDirectory(MakeResultFileId(batch, is_error)));
+    ASSERT_EQ(entries.size(), is_error ? 100 : 1);
+    uint64_t byte_count = 0;
+    for (size_t index = 0; index < entries.size(); ++index) {
+      const std::string_view text = *entries[index].DecodeContent();
+      byte_count += text.size();
+      if (!is_error) continue;
+      Json line = Json::parse(text);
+      EXPECT_EQ(std::exchange(line["error"], nullptr)["code"], "model_unknown");
+      EXPECT_EQ(line, Json::parse(results[index].text));
+    }
+    const auto totals = is_error ? ReadBatch(batch).errors() : ReadBatch(batch).outputs();
+    EXPECT_EQ(totals.line_count(), entries.size());
+    EXPECT_EQ(totals.byte_count(), byte_count);
   }
 }
 

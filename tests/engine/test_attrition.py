@@ -1,5 +1,9 @@
 """A station without a technician re-encodes itself, and uses excluded devices on probation."""
 
+import json
+
+import openai
+
 from api_support import compute_reference_tokens, make_request, post_completion
 from health_support import exclude_liar, run_client
 from load_tool.processes import wait_until
@@ -70,9 +74,26 @@ def test_lower_k_acknowledges_only_requests_that_its_cache_holds(launch_station,
     expected = compute_reference_tokens(tiny_model, fixed_request)
     assert reply.body["choices"][0]["token_ids"] == expected[:11]
 
+    # A batch's line waits for the configured k, unless it exceeds that limit too.
+    client = openai.OpenAI(base_url=f"{replica.url}/v1", api_key=replica.api_key)
+    bodies = [fixed_request, fixed_request | {"max_tokens": 10**6}, make_request(max_tokens=2)]
+    lines = [json.dumps({"custom_id": index, "body": body}) for index, body in enumerate(bodies)]
+    file = client.files.create(file=("lines.jsonl", "\n".join(lines).encode()), purpose="batch")
+    batch_id = client.batches.create(
+        input_file_id=file.id, endpoint="/v1/completions", completion_window="24h"
+    ).id
+    wait_until(lambda: client.batches.retrieve(batch_id).request_counts.completed, "a line ends")
+    wait_until(lambda: client.batches.retrieve(batch_id).request_counts.failed, "a line fails")
+    batch = client.batches.retrieve(batch_id)
+    assert (batch.status, batch.request_counts.failed) == ("in_progress", 1)
+
     station.start_node(station.devices[0])
     wait_for_code(station, 2)
     assert post_completion(replica, fixed_request).body["choices"][0]["token_ids"] == expected
+    wait_until(lambda: client.batches.retrieve(batch_id).status == "completed", "the batch ends")
+    output = client.files.content(client.batches.retrieve(batch_id).output_file_id).text
+    response = json.loads(output.splitlines()[0])["response"]
+    assert response["body"]["choices"][0]["token_ids"] == expected
 
 
 def test_glitched_devices_serve_on_probation_until_a_second_wrong_share(launch_station):
