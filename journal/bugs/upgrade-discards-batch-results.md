@@ -9,5 +9,7 @@
   Without that request, another `model` name proves a change, and a maintenance record that has no installed model or predates the batch rules out an installation.
   Any other answer moves to the error file as `model_unknown`, with its response. Computing it again would be the loss above, because 0.6.0 may refuse its line.
 - **Cost of that.** The store of 0.5.0 does not say when the model last changed. On a station with an installed model, a drain or a re-encoding during the batch therefore moves the answers of expired requests too.
-  Requests expire after a day by default, or earlier on a busy station. If `model_directory` was replaced under 0.5.0 by another model of the same name, without an installation, only a retained request shows that.
+  Requests expire after a day by default, or earlier on a busy station.
+- **Open.** If the files in `model_directory` were replaced under 0.5.0 by another model of the same name, without `model install`, only a retained request shows that. Otherwise the store equals that of a batch without a change,
+  so catching it would turn the expired answers of every station without an installation into errors. `KnownIssueReplacedModelDirectoryKeepsAnExpiredAnswerOfTheSameName` shows it.
 - **Test.** The tests of `UpgradedBatchTest`.

@@ -3,6 +3,7 @@
 #include "batch/batch_runner.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
 
@@ -430,6 +431,17 @@ TEST_F(UpgradedBatchTest, InstallationBeforeTheBatchLeavesItsAnswersInTheOutputF
   ASSERT_TRUE(CommitResults(batch, {MakeFormerResult(1, "expired")}).IsOk());
   ASSERT_TRUE(RunUntil([&] { return !ReadBatch(batch).model_digest().empty(); }));
   EXPECT_EQ(ReadBatch(batch).outputs().line_count(), 1);
+}
+
+// journal/bugs/upgrade-discards-batch-results.md
+TEST_F(UpgradedBatchTest, KnownIssueReplacedModelDirectoryKeepsAnExpiredAnswerOfTheSameName) {
+  SetPauseReason("no devices");
+  for (auto& runner : runners_) runner.reset();
+  const BatchValue batch = CreateBatch(2);
+  ASSERT_TRUE(CommitResults(batch, {MakeFormerResult(1, "expired")}).IsOk());
+  const std::string replacement_digest(ViewText(Digest{7}));
+  ASSERT_TRUE(CommitChange(MakeModelAssignment(batch, replacement_digest, "model")).IsOk());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ReadBatch(batch).outputs().line_count(), 0), "outputs()");
 }
 
 TEST_F(UpgradedBatchTest, AnswerOfAnUnknownModelMovesToTheErrorFileWithItsResponse) {
