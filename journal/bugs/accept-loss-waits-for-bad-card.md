@@ -5,6 +5,14 @@
 - **Cause.** The command waited until no coordinator was `recovering`, dropped their reasons, and gave the advice last.
 - **Fix.** The advice follows the acceptance at once. The command prints each waiting coordinator's reason, and ends when only a minority that cannot write lacks the store, which it names.
 - **Cost.** None known.
-- **Still open.** If the chosen disk itself cannot be written, the store waits for it, although the others may have the same data. The command names that coordinator.
-  Free space changes while the voters compare their disks, so ranking by it could give one epoch two sources. The vote would have to include it, which a voter of 0.5.0 would ignore.
-- **Test.** `test_command_ends_once_no_coordinator_can_recover`. `StartPolicyTest.KnownIssueUnwritableDiskIsChosenAmongEqualOnes` shows what remains.
+- **Test.** `test_command_ends_once_no_coordinator_can_recover`.
+
+## The chosen disk could not be written
+
+- **How it showed.** With a read-only or full card in coordinator 0, the store did not start at all, although the other two disks had the same log.
+- **Cause.** Of equal disks, the lowest id became the recovery source.
+- **Fix.** Free space, which a read-only disk lacks too, decides between equal logs. It can change while the voters compare, so two of them can write a source marker. Each then waited for the other to report no data, for ever. The higher id now gives up
+  unless its member already runs. While a voter has 0.5.0, which ranks without space, all rank as it does, because otherwise each could wait for another.
+- **Wrong guess.** That the vote had to carry the free space. A voter votes again after a restart, and an unwritable disk cannot remember its first vote, so two sources remained possible. It also missed a card that fails after its vote.
+- **Cost.** None known. A disk with a longer log than both others is still chosen, because it has writes that they lack. The command names it.
+- **Tests.** `EpochChangeTest.AcceptedLossContinuesWithoutAnUnwritableDisk` and `OneOfTwoRecoverySourcesContinuesTheEpoch`, and `StartPolicyTest.UnwritableDiskIsNotChosenAmongEqualOnes`.

@@ -19,6 +19,23 @@ class EpochChangeTest : public RecoveryTest {
     CommitTransaction(GetStore(id), {.conditions = {{"last", 0}}, .puts = {{"last", ""}}});
   }
 
+  // Leaves all coordinators stopped, with "old" in three logs that end at the same entry.
+  void StopWithEqualLogs() {
+    StartCluster(3);
+    SaveKey(0, "old");
+    const auto get_log_end = [&](uint32_t id) {
+      const LogSummary log = MemberDirectory(GetDisk(id)).ScanLog({});
+      return std::pair(log.last_term, log.last_index);
+    };
+    ASSERT_TRUE(RetryUntilSuccess([&] {
+      WaitForAllMarkers();
+      StopAll();
+      if (get_log_end(0) == get_log_end(1) && get_log_end(0) == get_log_end(2)) return true;
+      StartAll();
+      return false;
+    }));
+  }
+
   void DamageLogHeader(uint32_t id) {
     const MemberDirectory disk(GetDisk(id));
     for (const auto& entry : std::filesystem::directory_iterator(disk.GetWriteAheadLogDirectory()))
@@ -240,6 +257,41 @@ TEST_F(EpochChangeTest, WriteOfReplacedDisksAfterAcceptLossWithoutDevicesIsNotDi
   StartAll();
   ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(1).AcceptLoss().IsOk(); }));
   ExpectContents(ElementsAre(Key("confirmed")));
+}
+
+TEST_F(EpochChangeTest, AcceptedLossContinuesWithoutAnUnwritableDisk) {
+  ASSERT_NO_FATAL_FAILURE(StopWithEqualLogs());
+  for (uint32_t id = 0; id < 3; ++id) SaveDisk(id);
+  StartAll();
+  SaveKey(0, "new");
+  WaitForDeviceRecords();
+  StopAll();
+  for (uint32_t id = 0; id < 3; ++id) RestoreDisk(id);
+  std::filesystem::remove(GetDisk(0) / "etcd/marker.tmp");
+  std::filesystem::create_directory(GetDisk(0) / "etcd/marker.tmp");
+  coordinators_[0].options.reserved_disk_bytes = UINT64_MAX;
+  StartAll();
+  ASSERT_TRUE(WaitForReason(1, "was confirmed"));
+  ASSERT_TRUE(RetryUntilSuccess([&] { return GetStore(1).AcceptLoss().IsOk(); }));
+  EXPECT_THAT(ReadContents(GetStore(1)), ElementsAre(Key("old")));
+}
+
+// Each has ranked itself first, because the free space of disk 0 changed while they compared.
+TEST_F(EpochChangeTest, OneOfTwoRecoverySourcesContinuesTheEpoch) {
+  ASSERT_NO_FATAL_FAILURE(StopWithEqualLogs());
+  for (const uint32_t id : {0, 1}) {
+    const MemberDirectory disk(GetDisk(id));
+    const proto::StoredMarker previous = disk.ReadStoredMarker();
+    proto::StoredMarker source;
+    source.set_marker(MakeMarker(1, previous.marker()));
+    source.set_station_id(previous.station_id());
+    source.set_log_index(previous.log_index());
+    source.set_needs_new_cluster(true);
+    ASSERT_TRUE(disk.WriteEpoch(1).IsOk() && disk.WriteMarker(source).IsOk());
+  }
+  StartAll();
+  ASSERT_TRUE(WaitForAccess(0)) << GetStore(0).GetWaitReason();
+  ExpectContents(ElementsAre(Key("old")));
 }
 
 TEST_F(EpochChangeTest, IntactDiskReplacesTwoDamagedLogs) {

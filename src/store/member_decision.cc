@@ -51,6 +51,8 @@ std::string_view FindOwnObjection(const MemberSnapshot& snapshot) {
   // The other disks then start another epoch.
   if ((own.is_damaged() || IsDataSuspected(own)) && HasSupersededCopy(snapshot.voters))
     return "it was chosen to continue the store, but is damaged";
+  if (IsDuplicateSource(snapshot.voters, snapshot.options.coordinator_id))
+    return "another disk continues its epoch";
   // The other two then wait for the devices or the administrator, and not for this member's vote.
   if (snapshot.failure_count >= kPersistentFailureCount && IsDataSuspected(own) &&
       HasUndecidedFork(snapshot.voters) && own.marker() < FindHighestMarker(snapshot.voters)) {

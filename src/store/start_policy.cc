@@ -20,6 +20,7 @@ struct RecoveryRank {
   bool is_unrefuted = false;
   Marker fork_preference = 0;  // Of two forked disks, the one with the lower marker wins.
   std::pair<uint64_t, uint64_t> log_end;  // The last term and index, as in a Raft election.
+  bool has_space = false;
 };
 
 // Returns the highest value of `get_value` among the voters in contact.
@@ -309,6 +310,8 @@ bool IsRecoverySource(const VoterStates& voters, uint32_t own_id) {
   for (const proto::MemberState* state : voters) {
     if (state->loss_epoch() > GetMarkerEpoch(highest_marker)) refuted_mask |= state->refuted_mask();
   }
+  // All voters must use the same ranks, and version 0.5.0 ignores lacks_space.
+  const bool ranks_space = std::ranges::all_of(voters, &proto::MemberState::etcd_minor_version);
   const auto get_rank = [&](const proto::MemberState* state) {
     const bool is_refuted =
         (refuted_mask >> (std::ranges::find(voters, state) - voters.begin())) & 1;
@@ -318,10 +321,20 @@ bool IsRecoverySource(const VoterStates& voters, uint32_t own_id) {
         .is_intact = HasIntactData(*state) && !is_refuted,
         .is_unrefuted = !is_refuted,
         .fork_preference = has_fork ? -state->marker() : 0,
-        .log_end = {state->epoch_vote().log_term(), state->epoch_vote().log_index()}};
+        .log_end = {state->epoch_vote().log_term(), state->epoch_vote().log_index()},
+        .has_space = ranks_space && !state->lacks_space()};
   };
   return have_all_voted &&
          std::ranges::max_element(voters, {}, get_rank) - voters.begin() == own_id;
+}
+
+bool IsDuplicateSource(const VoterStates& voters, uint32_t own_id) {
+  const proto::MemberState& own = *voters[own_id];
+  return own.needs_new_cluster() && !own.is_running() &&
+         std::ranges::any_of(std::span(voters).first(own_id), [&](const auto* peer) {
+           return peer != nullptr && peer->needs_new_cluster() &&
+                  GetMarkerEpoch(peer->marker()) == GetMarkerEpoch(own.marker());
+         });
 }
 
 bool IsFencedByPeer(const VoterStates& voters, uint32_t own_id) {

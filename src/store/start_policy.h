@@ -84,8 +84,13 @@ bool IsQuorumLost(const VoterStates& voters, uint32_t own_id);
 
 // Whether this voter must carry its data into the epoch that has just been started. Of the intact
 // disks it has the most up-to-date log, which includes every committed entry that any of them has.
-// If the devices have refuted neither of two forked logs, it has the lower marker.
+// If the devices have refuted neither of two forked logs, it has the lower marker. Of equal logs,
+// one on a disk with free space is preferred.
 bool IsRecoverySource(const VoterStates& voters, uint32_t own_id);
+
+// Whether a peer with a lower id has also become the source of this stopped voter's epoch, because
+// a disk's state changed while they compared. Neither starts while the other reports data.
+bool IsDuplicateSource(const VoterStates& voters, uint32_t own_id);
 
 // Whether another voter has saved that epoch. Once the survivor has a marker of it, no quorum of
 // the earlier epoch can then form, even after a restart.

@@ -138,15 +138,22 @@ TEST_F(StartPolicyTest, SurvivorIsTheIntactDiskWithTheMostUpToDateLog) {
   EXPECT_EQ(FindPossibleLoss(voters_)->lost_marker(), 8);
 }
 
-TEST_F(StartPolicyTest, KnownIssueUnwritableDiskIsChosenAmongEqualOnes) {
+TEST_F(StartPolicyTest, UnwritableDiskIsNotChosenAmongEqualOnes) {
   SetMarkers({7, 7, 7});
   for (proto::MemberState& state : states_) {
     state.set_accepted_epoch(1);
     state.set_loss_epoch(1);
     state.mutable_epoch_vote()->set_epoch(1);
+    state.set_etcd_minor_version(4);
   }
   states_[0].set_lacks_space(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsRecoverySource(voters_, 0)), "IsRecoverySource");
+  EXPECT_FALSE(IsRecoverySource(voters_, 0));
+  EXPECT_TRUE(IsRecoverySource(voters_, 1));
+  states_[1].clear_etcd_minor_version();
+  EXPECT_TRUE(IsRecoverySource(voters_, 0)) << "a voter of 0.5.0 waits for this one";
+  states_[1].set_etcd_minor_version(4);
+  states_[0].mutable_epoch_vote()->set_log_index(1);
+  EXPECT_TRUE(IsRecoverySource(voters_, 0)) << "it has the longest log";
 }
 
 TEST_F(StartPolicyTest, FailingVotersAreAbandonedOnlyWithFreeSpaceAndNoHigherMarker) {
