@@ -14,6 +14,7 @@
 #include "base/temporary_directory.h"
 #include "net/http/pooled_https_client.h"
 #include "store/etcd_client.h"
+#include "store/etcd_process.h"
 #include "store/etcd_store.h"
 #include "testing/tls/test_network.h"
 
@@ -29,6 +30,8 @@ class EtcdClusterTest : public ::testing::Test {
     net::Endpoint control_endpoint;
     // If set, each start replaces the control transport by its result.
     std::function<std::unique_ptr<Transport>(std::unique_ptr<Transport>)> wrap_transport;
+    // If set, the store uses it for its files, and `options.executable` must be a path.
+    std::shared_ptr<const MemberDirectory> directory;
     std::unique_ptr<Transport> transport;
     std::unique_ptr<EtcdStore> store;
     std::optional<CallbackGuard> guard;
@@ -82,8 +85,16 @@ class EtcdClusterTest : public ::testing::Test {
       loop_.PostTask(coordinators_[id].guard->WrapCallback(
           [=, this] { AnswerWitnessRequest(id, request_id, record); }));
     };
-    coordinator.store =
-        *EtcdStore::Create(coordinator.options, loop_, *coordinator.transport, send_request);
+    if (!coordinator.directory) {
+      coordinator.store =
+          *EtcdStore::Create(coordinator.options, loop_, *coordinator.transport, send_request);
+      return;
+    }
+    std::vector<std::unique_ptr<EtcdClient>> clients(coordinators_.size());
+    for (uint32_t peer = 0; peer < clients.size(); ++peer) clients[peer] = ConnectMember(peer);
+    coordinator.store = EtcdStore::Create(
+        coordinator.options, loop_, std::move(clients), coordinator.directory,
+        std::make_unique<EtcdProcess>(coordinator.options), *coordinator.transport, send_request);
   }
 
   // Kills the member, as the death of its coordinator does.

@@ -179,8 +179,7 @@ void MemberSupervisor::ExecuteAction(const MemberAction& action) {
     case kReloadData:
       return LoadData();
     case kRequestAdmission:
-      if (state_.join_token() == 0) state_.set_join_token(GenerateToken());
-      return;
+      return RequestAdmission();
     case kCreateCluster:
     case kJoinCluster:
       return DiscardDataAndStart({action.members, action.kind == kCreateCluster});
@@ -236,6 +235,18 @@ void MemberSupervisor::ExecuteEpochAction(const MemberAction& action) {
     default:
       CODEDLM_CHECK(action.kind == kWait);
   }
+}
+
+// The leader removes the member when it sees the token. The disk's failure may be why etcd has
+// exited, and lacks_space shows that up to a second later.
+void MemberSupervisor::RequestAdmission() {
+  if (state_.join_token() != 0) return;
+  if (!state_.has_data() || state_.lacks_space()) return state_.set_join_token(GenerateToken());
+  AccessDisk([](const auto& disk) { return disk.GetFreeBytes(); },
+             [this](uint64_t free_bytes) {
+               if (free_bytes >= options_.reserved_disk_bytes)
+                 state_.set_join_token(GenerateToken());
+             });
 }
 
 void MemberSupervisor::CheckOwner() {

@@ -57,6 +57,7 @@ class MemberSupervisor : private MemberContext {
   void SetSupersedingEpoch(uint32_t epoch);
   void ClearFailures();
   void ScanMemberLog();
+  void RequestAdmission();
   void DiscardDataAndStart(const EtcdLaunch& launch);
   void StartMember(const EtcdLaunch& launch);
   void StopMember();

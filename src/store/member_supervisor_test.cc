@@ -2,6 +2,8 @@
 
 #include <gtest/gtest-spi.h>
 
+#include <atomic>
+
 #include "base/file.h"
 #include "store/content_hash.h"
 #include "store/etcd_log.h"
@@ -12,6 +14,23 @@ namespace {
 
 using ::testing::ElementsAre;
 using ::testing::Key;
+
+// A disk that fails just after each periodic sample of its free space, until another call sees it.
+class LateFailureDirectory final : public MemberDirectory {
+ public:
+  using MemberDirectory::MemberDirectory;
+
+  // MemberMaintenance calls this before each sample.
+  void RotateLogFile() const override { is_sampling_ = true; }
+  uint64_t GetFreeBytes() const override {
+    if (!is_sampling_.exchange(false)) has_failed_ = true;
+    return has_failed_ ? 0 : UINT64_MAX;
+  }
+
+ private:
+  mutable std::atomic<bool> is_sampling_ = true;  // The first sample is in its constructor.
+  mutable std::atomic<bool> has_failed_ = false;
+};
 
 class MemberSupervisorTest : public RecoveryTest {
  protected:
@@ -129,6 +148,26 @@ TEST_F(MemberSupervisorTest, FailingMemberStaysWhileTheThirdCannotVote) {
   StopCoordinator((leader_id + 2) % 3);
   for (const std::string key : {"c", "d"}) SaveKey(failing_id, key);
   EXPECT_EQ(ReadMemberId(failing_id), member_id);
+}
+
+TEST_F(MemberSupervisorTest, MemberStaysIfItsDiskHasFailedSinceTheLastSample) {
+  StartClusterWithKeys();
+  StopCoordinator(2);
+  const uint64_t member_id = ReadMemberId(2);
+  SaveKey(0, "c");
+  // etcd exits at its first two starts, after which its data is suspected.
+  const std::string executable = GetDisk(2).string() + "-etcd";
+  const std::string script = fmt::format(
+      "#!/bin/sh\n[ -d \"$0.2\" ] && exec {} \"$@\"\nmkdir \"$0.1\" || mkdir \"$0.2\"\nexit 1\n",
+      FindExecutable("etcd")->string());
+  ASSERT_TRUE(WriteFileAtomically(executable, {ViewBytes(script)}).IsOk());
+  std::filesystem::permissions(executable, std::filesystem::perms::owner_all);
+  coordinators_[2].options.executable = executable;
+  coordinators_[2].options.reserved_disk_bytes = 1;
+  coordinators_[2].directory = std::make_shared<LateFailureDirectory>(GetDisk(2));
+  StartCoordinator(2);
+  ASSERT_TRUE(WaitForAccess(2));
+  EXPECT_EQ(ReadMemberId(2), member_id);
 }
 
 TEST_F(MemberSupervisorTest, DatabasesBelowTheirMarkersAreReplacedInTurn) {
