@@ -23,7 +23,7 @@ The audits' peak says only that the plan's fixed 645 MB are ample. It does not t
 ## What the runs also showed
 
 - **Duplicates use up the disk cache's write budget.** Each coordinator may save 535 blocks in the third run. The answers went to other owners than their prompts, who saved those blocks again: the 1,605 files held only 1,145 of about 1,500 blocks.
-  The others were recomputed after the power cut. This stays: the second copy is the only one when the first coordinator does not return, and no owner knows whether the devices have already written a block's shares.
+  The others were recomputed after the power cut. [This stays](bugs/duplicates-use-write-budget.md): the second copy is the only one when the first coordinator does not return, and no owner knows whether the devices have already written a block's shares.
 - **Recomputations are not balanced.** After the re-encoding and after the power cut, one coordinator had 0 to 2 requests for over 40 s, while the others had 4 to 12 each. The balancer [moves no session that is not decoding](bugs/recomputations-are-not-balanced.md).
 - **The estimate of the shards holds.** For 5-bit imports of SmolLM2-360M on 11 devices, the largest slot's shards are about 1% below the plan at k = 3 to 6, and so are those of 0.5.0's import at k = 4.
   A tester had seen one slot 5.9% above its own estimate, but the capacity uses the largest slot's. No larger real model was measured.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/engine/engine_fixture.h"
 #include "disk_cache/cache_file.h"
@@ -317,6 +318,27 @@ TEST_F(EngineDiskCacheTest, ExhaustedBudgetLeavesAUsablePrefix) {
     EXPECT_LE(directory.written_bytes, disk_limits_.write_bytes_per_day / 2);
   CutPower();
   EXPECT_EQ(AskAgain(0), saved_count * model::kBlockPositions);
+}
+
+// journal/bugs/duplicates-use-write-budget.md
+TEST_F(EngineDiskCacheTest, KnownIssueSecondOwnerSpendsItsBudgetOnSavedBlocks) {
+  disk_limits_.write_bytes_per_day = 800'000;
+  const auto count_files_of_next_document = [&](uint32_t owner) {
+    const size_t former_count = cache_directories_[owner].CountBlockFiles();
+    StartJob(owner, fmt::format("next{}", owner), MakePrompt(owner + 1, 640), 40, "user");
+    ExpectReferenceAnswers();
+    return cache_directories_[owner].CountBlockFiles() - former_count;
+  };
+  StartStation();
+  StartJob(0, "first", document_, 40, "user");
+  ExpectReferenceAnswers();
+  const size_t saved_count = cache_directories_[0].CountBlockFiles();
+  const std::vector<TokenId> saved_prefix(
+      document_.begin(), document_.begin() + saved_count * model::kBlockPositions + 1);
+  StartJob(1, "second", saved_prefix, 40, "user");
+  ExpectReferenceAnswers();
+  EXPECT_EQ(count_files_of_next_document(2), saved_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_files_of_next_document(1), 0), "count_files");
 }
 
 TEST_F(EngineDiskCacheTest, FilesWaitForTheLedgerAndAreValidOnlyInTheEpochOfTheirProducers) {
