@@ -63,10 +63,12 @@ std::string FormatExportedPassages(const Json& turn) {
   return library::FormatPromptPrefix(passages);
 }
 
-// As listMessages in pages/conversation.js.
-Json ListExportedMessages(const Json& turns, size_t first_turn_index, size_t last_turn_index) {
+// As listMessages in pages/conversation.js. Up to 0.5.0, it omitted a question without an answer.
+Json ListExportedMessages(const Json& turns, size_t first_turn_index, size_t last_turn_index,
+                          bool omits_unanswered) {
   Json messages = Json::array();
   std::string attachments;
+  std::string questions;
   for (size_t index = 0; index <= last_turn_index; ++index) {
     const Json& turn = turns[index];
     for (const Json& file : GetMember(turn, "attachments")) {
@@ -75,25 +77,32 @@ Json ListExportedMessages(const Json& turns, size_t first_turn_index, size_t las
     }
     const std::string answer = GetExportedText(turn, "answer");
     const bool is_history = index >= first_turn_index && index < last_turn_index &&
-                            GetMember(turn, "outcome") != "incomplete" && !answer.empty();
+                            GetMember(turn, "outcome") != "incomplete" &&
+                            !(omits_unanswered && answer.empty());
     if (!is_history && index != last_turn_index) continue;
-    messages.push_back({{"role", "user"},
-                        {"content", FormatExportedPassages(turn) + std::exchange(attachments, "") +
-                                        GetExportedText(turn, "question")}});
+    questions += FormatExportedPassages(turn) + std::exchange(attachments, "") +
+                 GetExportedText(turn, "question");
+    if (is_history && answer.empty()) {
+      questions += "\n\n";
+      continue;
+    }
+    messages.push_back({{"role", "user"}, {"content", std::exchange(questions, "")}});
     if (is_history) messages.push_back({{"role", "assistant"}, {"content", answer}});
   }
   return messages;
 }
 
 // As formatPrompt in pages/conversation.js.
-Result<Json> BuildExportedBody(const Json& turns, size_t turn_index, size_t request_index) {
+Result<Json> BuildExportedBody(const Json& turns, size_t turn_index, size_t request_index,
+                               bool omits_unanswered) {
   const Json& requests = turns[turn_index]["requests"];
   const Json& first_index = GetMember(requests[request_index], "first_turn_index");
   if (!first_index.is_number_unsigned() || first_index > turn_index) {
     return MakeParameterError("first_turn_index",
                               fmt::format("an integer from 0 to {}", turn_index), first_index);
   }
-  Json body = {{"messages", ListExportedMessages(turns, first_index, turn_index)}};
+  Json body = {
+      {"messages", ListExportedMessages(turns, first_index, turn_index, omits_unanswered)}};
   const std::string answer = JoinReceiptTexts(requests, request_index, "text");
   const std::string reasoning = JoinReceiptTexts(requests, request_index, "reasoning_content");
   if (answer.empty() && reasoning.empty()) return body;
@@ -143,6 +152,31 @@ bool MatchesRenderedChat(const std::string& prompt, const RenderedChat& chat,
 std::string FormatPromptExcerpt(std::string_view prompt, size_t end) {
   const size_t start = end - std::min(end, kPromptExcerptBytes);
   return FormatJson(Utf8Decoder().DecodeBytes(prompt.substr(start, end - start)));
+}
+
+Status CheckPromptOfBody(const text::TextCodec& codec, std::string_view system_prompt,
+                         const std::string& prompt, Json body) {
+  CODEDLM_ASSIGN_OR_RETURN(const QuestionDelimiters delimiters, FindQuestionDelimiters(codec));
+  std::string nearest_text;
+  size_t max_suffix_size = 0;
+  // The station's request_defaults may set enable_thinking, which changes the text between turns.
+  for (const Json& enables_thinking : {Json(), Json(false), Json(true)}) {
+    if (!enables_thinking.is_null()) body["enable_thinking"] = enables_thinking;
+    CODEDLM_ASSIGN_OR_RETURN(const RenderedChat chat,
+                             RenderExportedChat(codec, system_prompt, body));
+    if (MatchesRenderedChat(prompt, chat, delimiters)) return {};
+    const size_t suffix_size =
+        std::mismatch(prompt.rbegin(), prompt.rend(), chat.text.rbegin(), chat.text.rend()).first -
+        prompt.rbegin();
+    if (suffix_size < max_suffix_size) continue;
+    max_suffix_size = suffix_size;
+    nearest_text = chat.text;
+  }
+  return MakeError(StatusCode::kCorruption,
+                   "its question, its documents or the turns before it differ from its receipt, "
+                   "whose prompt has {} where the export gives {}",
+                   FormatPromptExcerpt(prompt, prompt.size() - max_suffix_size),
+                   FormatPromptExcerpt(nearest_text, nearest_text.size() - max_suffix_size));
 }
 
 Status CheckMemberNames(const Json& object, std::initializer_list<std::string_view> names) {
@@ -231,28 +265,15 @@ Status CheckExportedPrompt(const text::TextCodec& codec, std::string_view system
                            const Json& turns, size_t turn_index, size_t request_index) {
   const Json& request = turns[turn_index]["requests"][request_index];
   const std::string prompt = GetExportedText(GetMember(request, "receipt"), "prompt");
-  CODEDLM_ASSIGN_OR_RETURN(Json body, BuildExportedBody(turns, turn_index, request_index));
-  CODEDLM_ASSIGN_OR_RETURN(const QuestionDelimiters delimiters, FindQuestionDelimiters(codec));
-  std::string nearest_text;
-  size_t max_suffix_size = 0;
-  // The station's request_defaults may set enable_thinking, which changes the text between turns.
-  for (const Json& enables_thinking : {Json(), Json(false), Json(true)}) {
-    if (!enables_thinking.is_null()) body["enable_thinking"] = enables_thinking;
-    CODEDLM_ASSIGN_OR_RETURN(const RenderedChat chat,
-                             RenderExportedChat(codec, system_prompt, body));
-    if (MatchesRenderedChat(prompt, chat, delimiters)) return {};
-    const size_t suffix_size =
-        std::mismatch(prompt.rbegin(), prompt.rend(), chat.text.rbegin(), chat.text.rend()).first -
-        prompt.rbegin();
-    if (suffix_size < max_suffix_size) continue;
-    max_suffix_size = suffix_size;
-    nearest_text = chat.text;
-  }
-  return MakeError(StatusCode::kCorruption,
-                   "its question, its documents or the turns before it differ from its receipt, "
-                   "whose prompt has {} where the export gives {}",
-                   FormatPromptExcerpt(prompt, prompt.size() - max_suffix_size),
-                   FormatPromptExcerpt(nearest_text, nearest_text.size() - max_suffix_size));
+  CODEDLM_ASSIGN_OR_RETURN(const Json body, BuildExportedBody(turns, turn_index, request_index,
+                                                              /*omits_unanswered=*/false));
+  CODEDLM_ASSIGN_OR_RETURN(
+      const Json former_body,
+      BuildExportedBody(turns, turn_index, request_index, /*omits_unanswered=*/true));
+  // A saved chat may have requests of several releases.
+  if (former_body != body && CheckPromptOfBody(codec, system_prompt, prompt, former_body).IsOk())
+    return {};
+  return CheckPromptOfBody(codec, system_prompt, prompt, body);
 }
 
 }  // namespace codedlm::api

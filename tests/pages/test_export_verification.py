@@ -8,6 +8,7 @@ from page_support import (
     fix_answer_length,
     fix_answer_text,
     open_page,
+    override_parameters,
     wait_for_outcome,
 )
 from playwright.sync_api import expect
@@ -15,6 +16,7 @@ from playwright.sync_api import expect
 from audit_support import PROMPT_MISMATCH, run_verify
 from health_support import SMALL_STATION
 from page_model import PAGE_MODEL
+from scripted_model import ScriptedModel
 
 SYSTEM_PROMPT = "Be brief."
 REQUEST_DEFAULTS = '{"chat_template_kwargs": {"enable_thinking": false}}'
@@ -146,3 +148,37 @@ def test_export_is_verified_with_the_operators_settings(
     assert result.returncode == 0, result.stdout
     result = run_verify(export | {"turns": export["turns"][1:]}, model, tmp_path, *arguments)
     assert (result.returncode, PROMPT_MISMATCH in result.stdout) == (1, True)
+
+
+@pytest.mark.parametrize("is_earlier_page", [False, True])
+def test_question_without_answer_stays_in_the_prompt(
+    page, launch_station, tmp_path, is_earlier_page
+):
+    scripts = [["<think>", "Hmm", "</think>"], ["Yes"]]
+    scripted_model = ScriptedModel(scripts)
+    model = scripted_model.create_model(tmp_path, THINKING_TEMPLATE)
+    open_page(page, launch_station(*SMALL_STATION, model=model).replicas[0])
+    override_parameters(page, max_tokens=2, logit_bias=scripted_model.make_bias(scripts[0]))
+    page.locator("#files").set_input_files({"name": "a.csv", "mimeType": "", "buffer": b"12 ha"})
+    expect(page.locator("#attachments span")).to_have_text("a.csv")
+    complete_turn(page, "Which dose?")
+    attachment = "[File: a.csv]\n12 ha\n[End of file: a.csv]\n\n"
+    overrides = {"logit_bias": scripted_model.make_bias(scripts[1])}
+    if is_earlier_page:  # Up to 0.5.0, the page omitted the question.
+        overrides["messages"] = [{"role": "user", "content": f"{attachment}Be brief"}]
+    override_parameters(page, **overrides)
+    question = {"role": "user", "content": f"{attachment}Which dose?\n\nBe brief"}
+    assert complete_turn(page, "Be brief")["messages"] == overrides.get("messages", [question])
+    override_parameters(page, logit_bias=overrides["logit_bias"])
+    assert complete_turn(page, "Sure?")["messages"] == [
+        question,
+        {"role": "assistant", "content": "Yes"},
+        {"role": "user", "content": "Sure?"},
+    ]
+    export = export_audited_chat(page, 3)
+    first, second, third = export["turns"]
+    assert (first["reasoning"], first["answer"], first["outcome"]) == ("Hmm", "", "length")
+    result = run_verify(export, model, tmp_path)
+    assert result.returncode == 0, result.stdout
+    turns = [second | {"attachments": first["attachments"]}, third]
+    assert PROMPT_MISMATCH in run_verify(export | {"turns": turns}, model, tmp_path).stdout

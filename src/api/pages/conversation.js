@@ -59,7 +59,7 @@ export function hasFailedAudit({requests}) {
 
 // Such a turn is left out of later prompts, so the model never builds on a broken answer.
 function isUsableAsHistory(turn) {
-  return turn.outcome !== "incomplete" && turn.answer !== "" && !hasFailedAudit(turn);
+  return turn.outcome !== "incomplete" && !hasFailedAudit(turn);
 }
 
 function addRequest(turn, firstTurnIndex) {
@@ -151,14 +151,18 @@ function formatQuestion({library, question}, attachments) {
 }
 
 // A question also carries the attachments of the turns before it that the prompt leaves out.
+// A question without an answer joins the next one, because some templates refuse an empty message.
 function listMessages(conversation) {
   const {turns} = conversation;
   const history = listHistory(conversation);
   const attachments = [];
+  const questions = [];
   return turns.flatMap((turn) => {
     attachments.push(...(turn.attachments ?? []));
     if (turn !== turns.at(-1) && !history.includes(turn)) return [];
-    const question = {role: "user", content: formatQuestion(turn, attachments.splice(0))};
+    questions.push(formatQuestion(turn, attachments.splice(0)));
+    if (turn !== turns.at(-1) && turn.answer === "") return [];
+    const question = {role: "user", content: questions.splice(0).join("\n\n")};
     return turn === turns.at(-1) ? [question] : [question, {role: "assistant", content: turn.answer}];
   });
 }
