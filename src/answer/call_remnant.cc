@@ -8,7 +8,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "answer/tool_call_scanner.h"
-#include "base/json.h"
+#include "schema/schema_checker.h"
 #include "text/split_pattern.h"
 #include "text/text_search.h"
 
@@ -103,7 +103,7 @@ bool StartsBareCall(const AnswerFormat& format, std::string_view text) {
 // line of prose or of a shell script, so it counts only in the answer's last line. A quantity, as
 // in `rain 12 mm`, reports a result.
 std::string FormatPositionalPattern(const AnswerFormat::Function& function,
-                                    const Json& parameters) {
+                                    const std::set<std::string>& parameters) {
   constexpr size_t kMaxValueCount = 8;
   constexpr std::string_view kValue =
       R"((?:"[^"\n]{0,200}+"|'[^'\n]{0,200}+'|(?:\p{Lu}\p{L}{0,32}+ (?=\p{Lu})){0,3}+)"
@@ -118,10 +118,10 @@ std::string FormatPositionalPattern(const AnswerFormat::Function& function,
 }
 
 // Returns a pattern for those of `parameters` that `text` has.
-std::string FormatParameterPattern(const Json& parameters, std::string_view text) {
+std::string FormatParameterPattern(const std::set<std::string>& parameters, std::string_view text) {
   constexpr size_t kMaxPatternSize = 2048;
   std::string pattern = "(?:(?!)";
-  for (const auto& [name, value] : parameters.items()) {
+  for (const std::string& name : parameters) {
     if (pattern.size() < kMaxPatternSize && IsValidFunctionName(name) &&
         text.find(name) != std::string_view::npos) {
       pattern += fmt::format(R"(|\Q{}\E)", name);
@@ -157,8 +157,7 @@ Result<std::string> FindForeignCall(const AnswerFormat& format, std::string_view
     if (text.find(function.name) == std::string_view::npos) continue;
     const std::string name =
         fmt::format(R"((?<![A-Za-z0-9_])\Q{}\E(?![A-Za-z0-9_]))", function.name);
-    const Json schema = Json::parse(function.schema, nullptr, /*allow_exceptions=*/false);
-    const Json& parameters = GetMember(schema, "properties");
+    const std::set<std::string> parameters = schema::ListPropertyNames(function.schema);
     std::string pattern = fmt::format("{}|{}", fmt::join(kForeignCallPatterns, "|"),
                                       FormatPositionalPattern(function, parameters));
     boost::algorithm::replace_all(pattern, "~", R"([ \t\r\n]{0,64}+)");

@@ -119,6 +119,33 @@ TEST(AnswerTagsTest, CallWithPositionalValuesIsNeverContent) {
   }
 }
 
+TEST(AnswerTagsTest, CommandIsNeverContentForAnyFormOfTheSchema) {
+  const text::TextCodec codec = CreateVersionedCodec(4, kTaggedCall);
+  const auto format_tools = [](std::string_view strict, std::string_view schema) {
+    return fmt::format(
+        R"("tools": [{{"function": {{"name": "close_valve", "strict": {}, "parameters": {}}}}}])",
+        strict, schema);
+  };
+  const auto check_commands = [&](const std::string& tools) {
+    SCOPED_TRACE(tools);
+    for (const char* text : {"close_valve north", "close_valve --field 1", "close_valve field=1"})
+      EXPECT_THAT(DescribeTaggedAnswer(codec, tools, text), IsMalformedCallError()) << text;
+    for (const std::string text : {"close_valve --help", "close_valve stops water"})
+      EXPECT_EQ(DescribeTaggedAnswer(codec, tools, text), "|" + text + "|");
+  };
+  for (const char* schema :
+       {R"({"properties": {"field": {"properties": {"x": {}, "y": {}}}}})",
+        R"({"$ref": "#/$defs/a%20b", "$defs": {"a b": {"properties": {"field": {}}}}})",
+        R"({"allOf": [{"$ref": "#/$defs/a"}], "$defs": {"a": {"properties": {"field": {}}}}})",
+        R"({"anyOf": [{"properties": {"field": {}}}, {"properties": {"field": {}}}]})",
+        R"({"oneOf": [{"properties": {"field": {}}}]})"}) {
+    for (const char* strict : {"true", "false"}) check_commands(format_tools(strict, schema));
+  }
+  // Only a non-strict function may have a malformed schema.
+  check_commands(format_tools("false", R"({"$ref": "#", "properties": {"field": 7}, "oneOf": 3,
+      "allOf": [{"$ref": 1}, {"$ref": "#/x"}, {"$ref": "#x"}, {"$ref": ""}, {"properties": [1]}]})"));
+}
+
 TEST(AnswerTagsTest, ThinkBlockIsReasoningAndItsCallIsADraft) {
   for (const char* reply_start : {"{# [THINK][/THINK] #}", ""}) {
     const text::TextCodec codec = CreateMinistralCodec(4, reply_start);

@@ -2,6 +2,7 @@
 
 #include "answer/tool_call_scanner.h"
 #include "request/body_converter.h"
+#include "schema/schema_checker.h"
 #include "schema/schema_outline.h"
 
 namespace codedlm::request {
@@ -81,6 +82,14 @@ std::string FormatCallOpening(text::ToolCallFormat template_format, const ToolOf
   return opening + '{' + answer::FormatCallHead(template_format, offer.functions.front().name);
 }
 
+// Returns a schema that accepts every object, and keeps the names that FindForeignCall needs.
+std::string FormatPermissiveSchema(std::string_view schema_text) {
+  Json result = Json::parse(kObjectSchema);
+  for (const std::string& name : schema::ListPropertyNames(schema_text))
+    result["properties"][name] = Json::object();
+  return FormatJson(result);
+}
+
 // With `has_response_format`, every function is validated like a strict one.
 void AddFunctions(const text::ChatFormat& chat_format, const ToolOffer& offer,
                   bool has_response_format, StructuredOutput& output) {
@@ -94,7 +103,7 @@ void AddFunctions(const text::ChatFormat& chat_format, const ToolOffer& offer,
   for (const ToolOffer::Function& function : offer.functions) {
     const bool is_enforced = function.is_strict || offer.is_call_required || has_response_format;
     format.functions.push_back(
-        {function.name, is_enforced ? function.schema : std::string(kObjectSchema)});
+        {function.name, is_enforced ? function.schema : FormatPermissiveSchema(function.schema)});
   }
   if (!offer.is_call_required) return;
   format.opening = FormatCallOpening(template_format, offer);

@@ -291,4 +291,29 @@ Result<SchemaDocument> CreateSchemaDocument(const Schema& root, StepBudget& budg
   return SchemaChecker(root, budget).CheckDocument();
 }
 
+std::set<std::string> ListPropertyNames(std::string_view text) {
+  const Schema root = ParseExactJson(text, kMaxAnswerDepth).value_or(Schema());
+  std::set<std::string> names;
+  std::set<const Schema*> visited_schemas;
+  SchemaList pending_schemas = {&root};
+  while (!pending_schemas.empty()) {
+    const Schema* schema = pending_schemas.back();
+    pending_schemas.pop_back();
+    if (schema == nullptr || !schema->is_object() || !visited_schemas.insert(schema).second)
+      continue;
+    if (const Schema& properties = GetKeyword(*schema, "properties"); properties.is_object()) {
+      for (const auto& property : properties.items()) names.insert(property.key());
+    }
+    for (const char* keyword : {"allOf", "anyOf", "oneOf"}) {
+      for (const Schema& subschema : GetKeyword(*schema, keyword))
+        pending_schemas.push_back(&subschema);
+    }
+    const auto* reference = GetKeyword(*schema, "$ref").get_ptr<const std::string*>();
+    if (reference != nullptr && reference->starts_with('#'))
+      pending_schemas.push_back(
+          FindPointerTarget(root, DecodePercentEscapes(reference->substr(1))));
+  }
+  return names;
+}
+
 }  // namespace codedlm::schema
