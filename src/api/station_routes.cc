@@ -54,6 +54,11 @@ Json FormatModel(const station::CoordinatorConfig& config, const coordinator::Se
   const bool supports_chat = model.codec.GetChatSupport().IsOk();
   const bool has_tool_format = supports_chat && model.codec.GetChatFormat().GetToolCallFormat() !=
                                                     text::ToolCallFormat::kNone;
+  // Open WebUI reads these. Otherwise it accepts an image, which fails every later request of its
+  // chat, and adds thousands of tokens of its own tools. A value of true would override its
+  // operator's setting.
+  Json capabilities = {{"vision", false}};
+  if (!has_tool_format) capabilities["builtin_tools"] = false;
   return {
       {"id", model.name},
       {"object", "model"},
@@ -65,11 +70,7 @@ Json FormatModel(const station::CoordinatorConfig& config, const coordinator::Se
       // The coordinator has checked the defaults when it loaded the model.
       {"request_defaults", *request::MergeRequestDefaults(model.codec, config.request_defaults)},
       {"supports_chat", supports_chat},
-      // Open WebUI reads this. Otherwise it adds thousands of tokens of its own tools to each chat.
-      // A value of true would override its operator's setting.
-      {"info",
-       {{"meta",
-         {{"capabilities", has_tool_format ? Json::object() : Json{{"builtin_tools", false}}}}}}}};
+      {"info", {{"meta", {{"capabilities", capabilities}}}}}};
 }
 
 // The result is null if the station has no model at all.

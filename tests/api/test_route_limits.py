@@ -81,4 +81,4 @@ def test_deleted_files_limit_only_their_own_user(station):
 
 def test_model_with_a_tool_format_leaves_the_built_in_tools_to_open_webui(station):
     [model] = station.replicas[0].fetch_json("/v1/models")["data"]
-    assert model["info"]["meta"]["capabilities"] == {}
+    assert model["info"]["meta"]["capabilities"] == {"vision": False}
