@@ -19,6 +19,7 @@ from cooperative_support import (
     wait_for_peers,
 )
 from load_tool.processes import wait_until
+from load_tool.station import start_station
 
 # An answer takes at least 6 s at the home station.
 SLOW_DEVICE = {"stall_probability": 1, "stall_min_ms": 3, "stall_max_ms": 3}
@@ -60,3 +61,39 @@ def test_answer_and_next_question_move_to_a_peer(page, tiny_model, tmp_path):
         open_page(page, home)
         assert len(download_json(page, "Export")["turns"]) == 2
         assert not any(url.startswith(south.replicas[0].url) for url in urls)
+
+
+def test_audit_at_a_peer_survives_its_serving_coordinator(page, tiny_model, tmp_path):
+    directory = tmp_path / "cooperative"
+    peer_arguments = ("--devices", 4, "-k", 2, "-f", 1)
+    with (
+        start_cooperative(tiny_model, directory, {"north": ()}) as ([north], key),
+        start_station(tiny_model, directory / "stations/south", peer_arguments) as south,
+    ):
+        run_cooperative_command(directory, "cooperative", "sync")
+        wait_for_peers([north, south])
+        fix_answer_length(page, 8)
+        open_page(page, connect_member(north, key))
+        page.wait_for_function("() => localStorage.getItem('codedlm.peers')")
+        cut_power(north)
+
+        def is_submission(response):
+            return response.url.endswith("/v1/chat/completions") and response.ok
+
+        # The page reaches no record until the serving coordinator is down.
+        page.route("**/v1/requests/**", lambda route: route.abort())
+        page.get_by_label("Your question").fill("Will it freeze?")
+        with page.expect_response(is_submission) as submission:
+            page.get_by_role("button", name="Send").click()
+        wait_for_outcome(page, "computed at south.")
+        [index] = [
+            index
+            for index, replica in enumerate(south.replicas)
+            if submission.value.url.startswith(f"{replica.url}/")
+        ]
+        south.kill_nodes([south.coordinators[index]], with_store_members=True)
+        page.unroute("**/v1/requests/**")
+        expect(page.locator(".audit")).to_have_text("Audit passed")
+        [request] = download_json(page, "Export")["turns"][0]["requests"]
+        assert len(request["token_ids"]) == 8
+        assert request["receipt"]["token_ids"] == request["token_ids"]

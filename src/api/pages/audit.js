@@ -21,8 +21,8 @@ async function updateAudit(client, request) {
   const {audit = "skipped", correction, state} = await fetchRecord(client, request, request.id);
   // The text is saved as it arrives, because JavaScript rounds a seed above 2^53.
   if (audit === "passed" && state === "completed") {
-    const options = {origin: request.peerOrigin, signal: AbortSignal.timeout(MAX_POLL_DELAY_MS)};
-    const receipt = await (await client.sendRequest(`/v1/requests/${request.id}/receipt`, options)).text();
+    const options = {origin: request.peerOrigin, timeoutMs: MAX_POLL_DELAY_MS};
+    const receipt = await client.fetchBody(`/v1/requests/${request.id}/receipt`, (response) => response.text(), options);
     request.hasReceipt = await saveReceipt(request.id, receipt);
   }
   Object.assign(request, {audit, correctionId: correction ?? undefined});

@@ -91,17 +91,23 @@ export class StationClient {
     if (!this.peers.some(({urls}) => urls.includes(origin))) throw new UnlistedPeerError(`${origin} is not a peer station`);
   }
 
-  // Tries each coordinator once.
-  async fetchJson(path, options) {
+  fetchJson(path, options) {
+    return this.fetchBody(path, (response) => response.json(), options);
+  }
+
+  // Tries each coordinator once: those of the peer station that has `peerOrigin`, or else the own station's.
+  async fetchBody(path, readBody, {origin: peerOrigin, timeoutMs = REQUEST_TIMEOUT_MS, ...options} = {}) {
+    const listedOrigins = this.peers.find(({urls}) => urls.includes(peerOrigin))?.urls ?? [];
+    const peerOrigins = peerOrigin && [...new Set([peerOrigin, ...listedOrigins])];
     for (let attempt = 1; ; ++attempt) {
-      const origin = this.origin;
+      const origin = peerOrigins?.[attempt - 1] ?? this.origin;
       try {
-        const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-        return await (await this.sendRequest(path, {...options, signal})).json();
+        const signal = AbortSignal.timeout(timeoutMs);
+        return await readBody(await this.sendRequest(path, {...options, origin, signal}));
       } catch (error) {
         if (error instanceof ApiError) throw error;
         this.selectNextCoordinator(origin);
-        if (attempt >= this.#origins.length) throw error;
+        if (attempt >= (peerOrigins ?? this.#origins).length) throw error;
       }
     }
   }
