@@ -136,6 +136,17 @@ bool EndsInCutNumber(const text::TextCodec& codec, StopOptions stop, const Answe
          text::SkipWhitespace(uncut_text, whole_text.size()) == whole_text.size();
 }
 
+// Returns whether `content` is a number whose wrapper is not closed. It is valid JSON even if
+// max_tokens has cut it, and some SDKs parse it without a look at the finish reason.
+bool IsOpenNumber(const text::TextCodec& codec, const AnswerFormat& format,
+                  std::string_view content, std::string_view whole_text) {
+  if (!codec.HasTokenRules() || format.content_schema.empty() ||
+      whole_text.find('}') != std::string_view::npos)
+    return false;
+  const auto value = schema::ParseExactJson(content, schema::kMaxAnswerDepth);
+  return value && schema::IsNumber(*value);
+}
+
 }  // namespace
 
 Status ValidateAnswer(const text::TextCodec& codec, const StopOptions& stop,
@@ -162,6 +173,10 @@ Status ValidateAnswer(const text::TextCodec& codec, const StopOptions& stop,
       status = MakeError(StatusCode::kInvalidArgument, "a stop string may have cut its number");
     CODEDLM_RETURN_IF_ERROR(status.AddContext("the answer is not valid for its schema"));
     values += answer.content;
+  }
+  if (is_truncated && IsOpenNumber(codec, format, answer.content, parser.GetWholeText())) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the answer reached max_tokens, which may have cut its number");
   }
   if (HasReplacedBytes(codec, tokens, values))
     return MakeError(StatusCode::kInvalidArgument, "the answer's JSON is not valid UTF-8");

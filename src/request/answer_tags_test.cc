@@ -146,6 +146,24 @@ TEST(AnswerTagsTest, CommandIsNeverContentForAnyFormOfTheSchema) {
       "allOf": [{"$ref": 1}, {"$ref": "#/x"}, {"$ref": "#x"}, {"$ref": ""}, {"properties": [1]}]})"));
 }
 
+TEST(AnswerTagsTest, MaxTokensDoesNotShortenANumber) {
+  const auto describe_answer = [](int bundle_version, int max_token_count) {
+    return DescribeTaggedAnswer(
+        CreateVersionedCodec(bundle_version, kTaggedCall),
+        fmt::format(R"("response_format": {{"type": "json_object", "schema": {{"type": "number"}}}},
+            "max_tokens": {})",
+                    max_token_count),
+        "12.5}\n");
+  };
+  for (const int max_token_count : {1, 2, 4})
+    EXPECT_THAT(describe_answer(4, max_token_count),
+                ::testing::HasSubstr("may have cut its number"));
+  EXPECT_EQ(describe_answer(4, 3), "|12.|");
+  EXPECT_EQ(describe_answer(4, 5), "|12.5|");
+  // Audits and receipts repeat the finish reason of an earlier bundle.
+  EXPECT_EQ(describe_answer(3, 2), "|12|");
+}
+
 TEST(AnswerTagsTest, ThinkBlockIsReasoningAndItsCallIsADraft) {
   for (const char* reply_start : {"{# [THINK][/THINK] #}", ""}) {
     const text::TextCodec codec = CreateMinistralCodec(4, reply_start);
