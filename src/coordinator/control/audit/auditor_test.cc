@@ -341,6 +341,24 @@ TEST_F(AuditorTest, CrashesOfItsOwnersDoNotSkipAnAudit) {
   EXPECT_EQ(AwaitAudit(id).audit.state, AuditState::kPassed);
 }
 
+// journal/bugs/unrelated-crashes-skip-audit.md
+TEST_F(AuditorTest, KnownIssueUnrelatedCrashesOfTwoAuditorsSkipAnAudit) {
+  StartAuditingStation();
+  for (FakeEngine& engine : engines_) engine.is_stuck = true;
+  const std::string id = SubmitRequest(0, MakeSpec(5));
+  for (const uint32_t auditor_id : {1, 2}) {
+    ASSERT_TRUE(RunUntil([&] { return !engines_[auditor_id].replays.empty(); }));
+    crash_reports_[auditor_id].WriteReport(auditor_id);
+    KillReplica(auditor_id);
+    StartAuditingReplica(auditor_id);
+    RunFor(10);
+  }
+  for (FakeEngine& engine : engines_) engine.is_stuck = false;
+  const AuditState state = AwaitAudit(id).audit.state;
+  EXPECT_NE(state, AuditState::kPending);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, AuditState::kPassed), "kPassed");
+}
+
 TEST_F(AuditorTest, StationThatIsNeverIdleStillAudits) {
   options_.audit.max_deferral_time = std::chrono::seconds(20);
   StartAuditingStation();
