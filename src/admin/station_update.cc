@@ -340,7 +340,7 @@ class StationUpdate {
     return fmt::format("\nThe new key is in {}.", directory_.GetApiKeyFile().string());
   }
 
-  // Fails if a node runs without the change. Only a board reports a device's files.
+  // Fails if a node runs without the change. A device of version 0.5.0 reports no configuration.
   Result<std::string> DescribeResult() const {
     const station::NodeName device{net::NodeRole::kDevice, 0};
     CODEDLM_ASSIGN_OR_RETURN(const std::string previous_config,

@@ -7,6 +7,7 @@
 #include "api/status_format.h"
 #include "coordinator/models/model_changer.h"
 #include "library/library_replica.h"
+#include "station/config_parser.h"
 
 namespace codedlm::api {
 namespace {
@@ -18,6 +19,24 @@ constexpr size_t kMaxAwaitedTextCount = 20000;
 
 admin::StatusNode ConvertNodeName(const station::NodeName& name) {
   return {name.role == net::NodeRole::kCoordinator, name.id};
+}
+
+// Compares the configuration that a device runs with `spec`. Up to version 0.5.0 it reports none.
+const char* GetDeviceConfigState(const station::StationDirectory& directory,
+                                 const station::StationSpec& spec, const station::NodeName& name,
+                                 std::span<const coordinator::DeviceReport> reports) {
+  if (name.id >= reports.size() || !reports[name.id].board.config_digest) return "unknown";
+  const std::filesystem::path path = directory.GetConfigFile(name);
+  const auto compute_digest = [&]() -> Result<uint64_t> {
+    CODEDLM_ASSIGN_OR_RETURN(const std::string text, directory.FormatNodeConfig(spec, name));
+    CODEDLM_ASSIGN_OR_RETURN(const toml::table table, station::ParseToml(text, path));
+    CODEDLM_ASSIGN_OR_RETURN(const station::DeviceConfig config,
+                             station::ParseDeviceConfig(table, path, station::FileAccess::kNone));
+    return config.config_digest;
+  };
+  const Result<uint64_t> digest = compute_digest();
+  if (!digest.IsOk()) return "unknown";
+  return *digest == reports[name.id].board.config_digest ? "current" : "outdated";
 }
 
 // The station keeps trying a stalled board after the rollout, but no command waits for that.
@@ -308,6 +327,8 @@ Json RolloutController::DescribeSpec() {
   body["is_upgraded"] = true;  // `codedlm station update` of release 0.5.0 requires it.
   body["is_station_drained"] = view.is_station_drained;
   body["nodes"] = Json::array();
+  const station::StationDirectory directory(options_.config.directory);
+  const std::vector<coordinator::DeviceReport> devices = log_.GetStationStatus().devices;
   for (const station::NodeName& name : GetParsedSpec().ListNodes()) {
     const admin::StatusNode node = ConvertNodeName(name);
     const auto board = std::ranges::find_if(view.boards, [&](const admin::RolloutBoard& entry) {
@@ -315,12 +336,13 @@ Json RolloutController::DescribeSpec() {
     });
     const bool has_board = board != view.boards.end();
     const bool is_current =
-        has_board ? !board->is_outdated
-                  : node.is_coordinator && view.updated_coordinator_ids.contains(node.id);
-    const char* const other_state = has_board || node.is_coordinator ? "outdated" : "unknown";
+        has_board ? !board->is_outdated : view.updated_coordinator_ids.contains(node.id);
+    const char* state = is_current ? "current" : "outdated";
+    if (!has_board && !node.is_coordinator)
+      state = GetDeviceConfigState(directory, GetParsedSpec(), name, devices);
     body["nodes"].push_back(
         {{"node", station::FormatNodeName(name)},
-         {"config", is_current ? "current" : other_state},
+         {"config", state},
          {"has_board", has_board},
          {"is_in_contact",
           node.id < view.status.at(node.GetListName()).size() && node.IsInContact(view.status)},

@@ -28,6 +28,7 @@ struct BoardReadings {
   bool has_energy_efficient_ethernet = false;  // Whether both ends of the link have enabled it.
   std::optional<uint64_t> memory_bytes;        // The node's budget; see FitMemoryBudget.
   std::optional<uint64_t> busy_microseconds;   // Since the node's start; see GetBusyTime.
+  std::optional<uint64_t> config_digest;       // As in DeviceConfig. Only a device has one.
 };
 
 // Returns the latest readings without blocking.

@@ -33,7 +33,12 @@ Status RunDevice(const station::DeviceConfig& config, net::AsioEventLoop& loop,
        .coordinator_count = static_cast<uint32_t>(config.coordinators.size()),
        .memory_bytes = config.memory_bytes - protocol::kDeviceOverheadBytes,
        .pool = &pool},
-      [&] { return board.GetReadings(); }, disk.GetDisk());
+      [&] {
+        BoardReadings readings = board.GetReadings();
+        readings.config_digest = config.config_digest;
+        return readings;
+      },
+      disk.GetDisk());
   loop.StopOnTerminationSignals();
   loop.RunLoop();
   loop.JoinBackgroundThread();

@@ -40,6 +40,7 @@ proto::BoardReadings EncodeBoardReadings(const BoardReadings& readings) {
   message.set_has_energy_efficient_ethernet(readings.has_energy_efficient_ethernet);
   if (const auto value = readings.memory_bytes) message.set_memory_bytes(*value);
   if (const auto value = readings.busy_microseconds) message.set_busy_microseconds(*value);
+  if (const auto value = readings.config_digest) message.set_config_digest(*value);
   return message;
 }
 
@@ -60,7 +61,8 @@ BoardReadings DecodeBoardReadings(const proto::BoardReadings& message) {
                         message.link_errors_per_million_frames()),
           message.has_energy_efficient_ethernet(),
           make_optional(message.has_memory_bytes(), message.memory_bytes()),
-          make_optional(message.has_busy_microseconds(), message.busy_microseconds())};
+          make_optional(message.has_busy_microseconds(), message.busy_microseconds()),
+          make_optional(message.has_config_digest(), message.config_digest())};
 }
 
 }  // namespace codedlm::protocol

@@ -114,6 +114,7 @@ struct DeviceConfig {
   uint32_t thread_count = 1;  // The default is the number of CPUs that the process may run on.
   uint64_t memory_bytes = kDefaultMemoryBytes;
   uint32_t busy_poll_microseconds = 0;  // As in CoordinatorConfig.
+  uint64_t config_digest = 0;           // Of the file's keys and values.
 };
 
 // Read and validate a file and the secrets that it names. An error names the file, key and value.

@@ -1,12 +1,17 @@
 #include "station/config_parser.h"
 
+#include <cstring>
 #include <set>
+#include <sstream>
 
 #include "base/cpu_cores.h"
+#include "base/digest.h"
 #include "base/file.h"
+#include "base/json.h"
 #include "coding/code.h"
 #include "protocol/frames.h"
 #include "station/certificates.h"
+#include "station/enrollment.h"
 
 namespace codedlm::station {
 namespace {
@@ -34,6 +39,25 @@ fs::path ReadPathWithDefault(TomlReader& reader, std::string_view key, const fs:
 }
 
 // Reads the keys that coordinators and devices share.
+// `table` must be the valid content of the file `path`. The digest depends neither on the version
+// of toml++ nor on BoardDirectory::RelocateConfig.
+uint64_t ComputeDeviceConfigDigest(toml::table table, const fs::path& path) {
+  const fs::path directory =
+      (fs::path(table["data_directory"].value_or("")) / "").lexically_normal().parent_path();
+  const fs::path board_data_directory = path.parent_path().parent_path() / "data";
+  if (directory.parent_path() == kPackagedStateDirectory ||
+      directory.parent_path() == board_data_directory.lexically_normal()) {
+    table.insert_or_assign("data_directory",
+                           (kPackagedStateDirectory / directory.filename()).string());
+  }
+  std::ostringstream stream;
+  stream << toml::json_formatter(table);
+  const std::string text = FormatJson(Json::parse(stream.str(), nullptr, false));
+  uint64_t value = 0;
+  std::memcpy(&value, ComputeDigest(ViewBytes(text)).data(), sizeof(value));
+  return value;
+}
+
 template <typename Config>
 void ReadNodeKeys(TomlReader& reader, const fs::path& path, Config& config) {
   reader.ReadPath("data_directory", config.data_directory, Presence::kRequired);
@@ -274,6 +298,7 @@ Result<DeviceConfig> ParseDeviceConfig(const toml::table& table, const fs::path&
     config.coordinators.push_back(endpoint);
   });
   CODEDLM_RETURN_IF_ERROR(reader.FinishReading());
+  config.config_digest = ComputeDeviceConfigDigest(table, path);
   if (access == FileAccess::kReadCredentials) {
     CheckCertificate(reader, config.credentials.certificate_file, net::NodeRole::kDevice, config.id,
                      "");

@@ -226,6 +226,7 @@ def set_up_manual_device(network):
     network.install_node(device, "device", 0)
     device.wait_for_log("serving slot")
     network.wait_for_states()
+    return device
 
 
 def test_enroll_in_a_backup_writes_no_revoked_generation(network):
@@ -258,15 +259,36 @@ def test_enroll_accepts_the_certificate_of_a_reinstated_device(network):
     network.wait_for_states()
 
 
-@pytest.mark.xfail(
-    strict=True, reason="only a board reports a device's files", raises=pytest.fail.Exception
-)
+def fetch_device_config_state(network):
+    nodes = network.connect_client().fetch_json("/v1/spec")["nodes"]
+    [node] = (node for node in nodes if node["node"] == "device-0")
+    assert not node["has_board"]
+    return node["config"]
+
+
 def test_repeated_update_fails_while_a_manual_device_lacks_the_change(network):
-    set_up_manual_device(network)
+    device = set_up_manual_device(network)
     network.add_option("device", "thread_count = 1")
     for _ in range(2):
         with pytest.raises(LoadToolError, match="device-0, which lacks the change"):
             network.run_on_station(*UPDATE, "--all-at-once")
+    network.install_node(device, "device", 0)
+    wait_until(lambda: fetch_device_config_state(network) == "current", "the device has the change")
+    assert "device-0" not in network.run_on_station(*UPDATE, "--all-at-once").splitlines()[-1]
+
+
+def test_device_without_its_agent_reports_its_relocated_config_as_current(network):
+    network.create_station(*ONE_DEVICE, coordinator_count=1)
+    coordinator, device = (network.add_board(serial).switch_on() for serial in "ab")
+    network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a")
+    device.switch_off()
+    coordinator.switch_off()  # This empties its list of boards.
+    coordinator.switch_on()
+    config_file = device.directory / "device/device.toml"
+    assert str(device.directory) in config_file.read_text()
+    device.start_program(get_binary_path(), "device", "--config", config_file)
+    network.wait_for_states()
+    assert fetch_device_config_state(network) == "current"
 
 
 def test_hosts_get_a_key_from_the_store_and_options_from_their_directories(network):
