@@ -15,8 +15,11 @@ namespace codedlm::station {
 namespace {
 
 constexpr int kMaxCooperativeNameLength = 48;
-// A certificate starts this long before it is issued, for clients whose clocks are behind.
-constexpr std::chrono::seconds kClockTolerance = std::chrono::days(1);
+// A certificate starts this long before it is issued, because this computer's clock may be ahead
+// of the clients' clocks, for example by a wrong year.
+constexpr std::chrono::seconds kClockTolerance = std::chrono::days(400);
+// iOS refuses a longer validity under a root that its user has added.
+static_assert(kClockTolerance + kHttpsLifetime < std::chrono::days(825));
 
 // Returns the subtree of a name constraint in OpenSSL's syntax.
 Result<std::string> FormatSubtree(const std::string& name) {
@@ -52,10 +55,10 @@ Result<std::string> FormatNameConstraints(const std::vector<std::string>& permit
 }
 
 CertificateProfile MakeExpiringProfile(std::string common_name, std::chrono::seconds lifetime) {
-  const int64_t start = std::time(nullptr) - kClockTolerance.count();
+  const int64_t time = std::time(nullptr);
   return {.common_name = std::move(common_name),
-          .start_unix_seconds = start,
-          .expiry_unix_seconds = start + lifetime.count()};
+          .start_unix_seconds = time - kClockTolerance.count(),
+          .expiry_unix_seconds = time + lifetime.count()};
 }
 
 }  // namespace

@@ -8,9 +8,9 @@
 
 namespace codedlm::station {
 
-inline constexpr std::chrono::days kRootLifetime{3653};
-// Below the 398 days that browsers long allowed public roots, and iOS's 825 days for private ones.
-inline constexpr std::chrono::days kHttpsLifetime{397};
+// From the time of issue.
+inline constexpr std::chrono::days kRootLifetime{3652};
+inline constexpr std::chrono::days kHttpsLifetime{396};
 
 // Returns a new root that can certify only TLS servers within `permitted_names`, each of which is
 // an IP address, a network in CIDR notation, or a DNS domain.

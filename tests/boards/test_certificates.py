@@ -262,19 +262,26 @@ def test_a_browser_that_trusts_the_root_approves_a_board_with_one_click(network,
     network.check_answer()
 
 
+def renew_with_clock_offset(network, offset_days):
+    arguments = ("cooperative", "renew", "--cooperative", network.directory / "cooperative")
+    run_command(*make_clock_launcher(days=offset_days), get_binary_path(), *arguments)
+
+
+@requires_root
+def test_renewal_with_a_clock_that_is_ahead_installs_a_valid_certificate(network):
+    network.set_up_minimal_station(1)
+    for offset_days in (30, 366):
+        renew_with_clock_offset(network, offset_days)
+        remaining_days = (fetch_expiry_time(network.connect_client()) - time.time()) / DAY_S
+        assert round(remaining_days) == offset_days + 396
+
+
 @requires_root
 @pytest.mark.xfail(
     strict=True, raises=ssl.SSLCertVerificationError, reason="no clock is known to be right"
 )
-def test_renewal_with_a_clock_that_is_ahead_installs_a_valid_certificate(network):
+def test_renewal_with_a_clock_that_is_years_ahead_installs_a_valid_certificate(network):
     network.set_up_minimal_station(1)
-    command = (
-        get_binary_path(),
-        "cooperative",
-        "renew",
-        "--cooperative",
-        network.directory / "cooperative",
-    )
     with suppress(LoadToolError):
-        run_command(*make_clock_launcher(days=30), *command)
+        renew_with_clock_offset(network, 730)
     fetch_expiry_time(network.connect_client())
