@@ -14,5 +14,7 @@
 - **Regression.** A tester of the fix (a model) saw a second address in the subnet vanish with the first. The agent now sets `promote_secondaries` on the interface, which the same test checks.
 - **Open.** A board without a second address is unreachable afterwards. Any address that the agent chose could belong to a machine that is off, or to the DHCP range.
   `test_board_keeps_an_address_after_it_has_released_its_only_one` is expected to fail.
+- **Failed attempt.** A link-local address conflicts with neither. With 169.254.7.7/16 and a route to its former subnet, a blank board still found no station in 15 s, nor in 15 s more
+  with a route to 169.254.0.0/16 on the coordinator. The announcements go to the subnet's broadcast address. Every board and the operator's computer would also need that route.
 - **Tests.** `test_replaced_coordinator_releases_a_static_address` and `test_replaced_coordinator_releases_a_static_address_that_blocks_its_successor` in
   `tests/boards/test_maintenance_waits.py`.
