@@ -226,7 +226,9 @@ class ModelInstaller {
     const auto ready_count = std::ranges::count_if(coordinators, [this](const Json& coordinator) {
       return GetCopyState(coordinator) == "ready";
     });
-    if (!is_committed && (!awaits_switch || ready_count <= std::ssize(coordinators) / 2))
+    // Without such a request, the station abandons the switch of an earlier installation.
+    const bool follows_switch = awaits_switch && state.value("has_current_model_request", true);
+    if (!is_committed && (!follows_switch || ready_count <= std::ssize(coordinators) / 2))
       return std::string("waiting for a majority of the coordinators");
     return awaits_switch ? DescribeFormerRequests(state, is_committed) : DescribeSwitch(state);
   }

@@ -56,6 +56,7 @@ Json FormatMaintenance(const ApiContext& context) {
           {"unreplicated_models", context.options.model_changer->CountUnreplicatedModels()},
           {"is_switching_model", record.is_switching_model},
           {"former_model_requests", former_request_count},
+          {"has_current_model_request", status.active_request_counts.contains(record.model_digest)},
           {"held_request_ids", status.held_request_ids},
           {"is_station_drained", record.is_drained},
           {"is_upgrade_drain", record.is_drained && record.is_upgrade_drain},

@@ -149,9 +149,6 @@ def test_model_change_can_be_undone_in_a_drained_station(network, other_model):
     network.check_answer()
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the first switch cannot be abandoned", raises=AssertionError
-)
 def test_undone_model_change_of_a_drained_station_never_serves(network, other_model):
     [board] = network.set_up_minimal_station(1)
     client = network.connect_client()
@@ -170,6 +167,21 @@ def test_undone_model_change_of_a_drained_station_never_serves(network, other_mo
         "the station has returned to the first model",
     )
     assert board.read_log().count("switching to model") == switch_count
+
+
+def test_installation_names_unavailable_nodes(network, other_model):
+    network.create_station("--devices", 3, "-k", 2, "-f", 0)
+    boards = [network.add_board(serial).switch_on() for serial in "abcdef"]
+    network.run_on_station("station", "setup", "--yes", "--coordinator-boards", "a,b,c")
+    network.wait_for_states()
+    for board in (boards[2], boards[4]):
+        board.switch_off()
+    network.wait_for_states({"coordinator-2": "unavailable", "device-1": "unavailable"})
+    output = network.run_on_station("model", "install", other_model, "--timeout-seconds", 60)
+    names = re.findall(r"^(.+) does not serve it yet: it is unavailable", output, re.MULTILINE)
+    assert sorted(names) == ["coordinator 2", "device 1"]
+    network.model = other_model
+    network.check_answer()
 
 
 def test_coordinator_with_a_read_only_card_blocks_no_model(network, other_model):

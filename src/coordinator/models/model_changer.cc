@@ -43,19 +43,43 @@ bool IsPreparedEverywhere(const MaintenanceRecord& record, const StationStatus& 
   return prepared_count > progress.size() / 2;
 }
 
-// Whether the switch to model_digest waits for requests of a former model, and must precede the
-// next one. Requests for model_digest would otherwise find no engine, and a drain still accepts
-// them.
+// Whether the switch to model_digest waits for requests of a former model.
+bool IsSwitchWaiting(const MaintenanceRecord& record, const StationStatus& status) {
+  const auto& counts = status.active_request_counts;
+  return record.is_switching_model && counts.size() > counts.count(record.model_digest);
+}
+
+// Whether that switch must precede the next one, because its requests would find no engine.
 bool MustFinishSwitch(const MaintenanceRecord& record, const StationStatus& status) {
-  const size_t station_model_count = status.active_request_counts.count(record.model_digest);
-  return record.is_switching_model && status.active_request_counts.size() > station_model_count &&
-         (record.is_drained || station_model_count > 0);
+  return (record.is_abandoning_switch || IsSwitchWaiting(record, status)) &&
+         status.active_request_counts.contains(record.model_digest);
 }
 
 bool CanAnswerWithModel(const Digest& digest, const StationStatus& status) {
   return std::ranges::any_of(status.coordinators, [&](const CoordinatorReport& report) {
     return report.model_digest == digest && report.CanAnswer();
   });
+}
+
+MaintenanceRecord PlanNextRecord(const MaintenanceRecord& record, const StationStatus& status,
+                                 const std::vector<proto::ModelProgress>& progress) {
+  MaintenanceRecord advanced = record;
+  if (record.installation_error.empty()) {
+    advanced.installation_error = FindInstallationError(record, progress);
+  }
+  const bool may_advance =
+      advanced.installation_error.empty() && !MustFinishSwitch(record, status) &&
+      (record.is_abandoning_switch || IsPreparedEverywhere(record, status, progress));
+  // No transaction can require that model_digest has no request, so submissions must stop first.
+  advanced.is_abandoning_switch =
+      may_advance && !record.is_abandoning_switch && IsSwitchWaiting(record, status);
+  if (may_advance && !advanced.is_abandoning_switch) {
+    advanced.model_digest = std::exchange(advanced.next_model_digest, kNoModel);
+    advanced.is_switching_model = true;
+  } else if (CanAnswerWithModel(record.model_digest, status)) {
+    advanced.is_switching_model = false;
+  }
+  return advanced;
 }
 
 }  // namespace
@@ -284,23 +308,15 @@ void ModelChanger::AdvanceRecord(const MaintenanceRecord& record) {
     return;
   }
   const StationStatus status = log_.GetStationStatus();
-  MaintenanceRecord advanced = record;
-  const std::vector<proto::ModelProgress> progress = ListProgress(status);
-  if (record.installation_error.empty()) {
-    advanced.installation_error = FindInstallationError(record, progress);
-  }
-  if (advanced.installation_error.empty() && IsPreparedEverywhere(record, status, progress) &&
-      !MustFinishSwitch(record, status)) {
-    advanced.model_digest = std::exchange(advanced.next_model_digest, kNoModel);
-    advanced.is_switching_model = true;
-  } else if (CanAnswerWithModel(record.model_digest, status)) {
-    advanced.is_switching_model = false;
-  }
+  const MaintenanceRecord advanced = PlanNextRecord(record, status, ListProgress(status));
   if (advanced == record) return;
   is_updating_record_ = true;
   log_.UpdateMaintenanceRecord(
-      [record, advanced](MaintenanceRecord& latest) {
-        if (latest == record) latest = advanced;
+      [record, advanced, &log = log_](MaintenanceRecord& latest) {
+        // An equal record can follow a submission, which the counts then have.
+        if (latest == record && (advanced.model_digest == record.model_digest ||
+                                 !MustFinishSwitch(latest, log.GetStationStatus())))
+          latest = advanced;
       },
       guard_.WrapCallback([this](const Status&) { is_updating_record_ = false; }));
 }

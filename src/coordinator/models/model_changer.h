@@ -17,6 +17,8 @@ namespace codedlm::coordinator {
 //    A failure on any coordinator prevents that until the next installation.
 // 3. A coordinator replaces its engine when no active request has the engine's model.
 //
+// A drain can hold step 3. The next model then supersedes model_digest, unless that has a request.
+//
 // It also replaces the engine if the record has another k, once a CodeSwitchGate permits that.
 //
 // Each step follows from the store and the disk alone, so it continues after any restart.

@@ -45,6 +45,23 @@ TEST_F(MaintenanceTest, DelayedSubmissionForTheFormerModelIsNeverCommitted) {
   EXPECT_TRUE(GetLog(0).ListRequests().empty());
 }
 
+TEST_F(MaintenanceTest, NoSubmissionIsCommittedWhileASwitchIsAbandoned) {
+  StartSwitch();
+  GetStore(1).holds_commits = true;
+  const PendingReply delayed_reply = StartSubmission(1, MakeNextModelSpec());
+  RunFor(0.01);
+  SetRecord({.model_digest = kNextModel, .is_switching_model = true, .is_abandoning_switch = true});
+  GetStore(1).holds_commits = false;
+  GetStore(1).RunHeldCalls();
+  RunFor(0.1);
+  const PendingReply reply = StartSubmission(2, MakeNextModelSpec());
+  RunFor(1);
+  EXPECT_TRUE(GetLog(0).ListRequests().empty());
+  StartSwitch();
+  EXPECT_TRUE(AwaitReply(delayed_reply).IsOk());
+  EXPECT_TRUE(AwaitReply(reply).IsOk());
+}
+
 TEST_F(MaintenanceTest, UnreadRequestFinishesWhileTheNextModelsRequestWaits) {
   const std::string unread_id = SubmitRequest(0, MakeSpec(3000));
   StartSwitch();

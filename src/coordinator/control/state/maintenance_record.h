@@ -58,6 +58,8 @@ struct MaintenanceRecord {
   // From a CodeChange until a coordinator can finish rounds with that code.
   bool is_reencoding = false;
   bool is_upgrade_drain = false;  // Only `codedlm upgrade` has requested the latest drain.
+  // Submissions wait, so that no request for model_digest appears while its switch is abandoned.
+  bool is_abandoning_switch = false;
 };
 
 }  // namespace codedlm::coordinator

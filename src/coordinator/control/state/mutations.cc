@@ -100,6 +100,9 @@ Mutation MakeSubmission(const RequestRecord& request, const std::string& submiss
     if (const RequestEntry* entry = state.FindSubmission(submission_id))
       return CheckRepeatedBody(*entry->record, submission_id, digests);
     if (state.GetClusterVersion() < stored.spec.min_cluster_version) return std::nullopt;
+    // A correction cannot wait. It succeeds an active request of its model.
+    if (state.GetMaintenance().is_abandoning_switch && stored.audit.correction_depth == 0)
+      return std::nullopt;
     if (PlanResult error = PlanSpec(state, stored, transaction)) return error;
     PlanContinuedTokens(stored, transaction);
     transaction.puts.push_back(EncodeUndelivered(id));
@@ -308,6 +311,7 @@ Mutation MakeModelInstallation(const Digest& digest) {
     MaintenanceRecord record = state.GetMaintenance();
     record.next_model_digest = digest == record.model_digest ? kNoModel : digest;
     record.installation_error.clear();
+    record.is_abandoning_switch = false;
     ++record.installation_count;
     return PlanPut(state, EncodeMaintenance(record), transaction);
   };

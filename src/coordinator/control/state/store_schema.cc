@@ -558,6 +558,7 @@ store::Transaction::Put EncodeMaintenance(const MaintenanceRecord& record) {
   }
   value.set_is_reencoding(record.is_reencoding);
   value.set_is_upgrade_drain(record.is_upgrade_drain);
+  value.set_is_abandoning_switch(record.is_abandoning_switch);
   return EncodeValue(kMaintenanceKey, value);
 }
 
@@ -581,7 +582,8 @@ Result<MaintenanceRecord> DecodeMaintenance(const store::KeyChange& change) {
                            value.installation_error(),
                            std::move(code_changes),
                            value.is_reencoding(),
-                           value.is_upgrade_drain()};
+                           value.is_upgrade_drain(),
+                           value.is_abandoning_switch()};
 }
 
 }  // namespace codedlm::coordinator
