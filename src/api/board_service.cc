@@ -1,5 +1,6 @@
 #include "api/board_service.h"
 
+#include "net/endpoint.h"
 #include "station/config_parser.h"
 #include "station/cooperative_certificates.h"
 
@@ -29,7 +30,8 @@ std::vector<coordinator::AdmissionRecord> FindRepeatedApproval(const AdmissionPo
 
 Status BoardService::StartEnrollmentServer(net::AsioEventLoop& loop, ReplyExtension extend_reply) {
   extend_reply_ = std::move(extend_reply);
-  if (!config_.has_https_chain) return {};
+  // No board reaches a loopback address, and the coordinators of `codedlm up` would share its port.
+  if (!config_.has_https_chain || net::IsLoopbackHost(config_.listen_address)) return {};
   CODEDLM_ASSIGN_OR_RETURN(const auto certificate,
                            station::ReadCertificate(config_.credentials.certificate_file));
   own_key_fingerprint_ = station::GetKeyFingerprint(*certificate);

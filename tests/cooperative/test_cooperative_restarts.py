@@ -205,3 +205,21 @@ def test_revocation_skips_a_coordinator_with_another_administrator_key(cooperati
             wait_until(partial(has_store, client), f"{client.url} has the store")
         run_cooperative_command(cooperative, "key", "revoke", "Ana")
         check_member_key_is_refused(north.replicas[1], key)
+
+
+def test_local_station_starts_in_a_cooperative_that_permits_loopback(tiny_model, tmp_path):
+    directory = tmp_path / "cooperative"
+    run_command(
+        get_binary_path(),
+        "cooperative",
+        "init",
+        "--directory",
+        directory,
+        "--permit",
+        "127.0.0.0/8",
+    )
+    arguments = ("--coordinators", 3, *ONE_DEVICE)
+    with start_station(tiny_model, directory / "stations/north", arguments) as station:
+        assert len(list((directory / "stations/north").glob("coordinator-*/https-chain.pem"))) == 3
+        for replica in station.replicas:
+            assert replica.fetch_json("/v1/models")["data"]
