@@ -5,5 +5,5 @@
 - **Cause.** Only five of nine devices had restored all three of the answer's blocks, which is exactly a quorum, and one of the five withheld its shares. The cache round gave up on it after 3 s. The session then waited
   for the repair, but a rate-limited fetch had already asked the same device, and such a round waits 10 s. The owner paused, and passed the request on 4 s later. The new owner again counted that device as a holder, and repeated these steps.
 - **Fix.** A repair that a session waits for replaces a rate-limited fetch at once, and cancels its round. It asks only the devices that still count as holders. The first round's wait of 3 s remains.
-- **Failed attempt.** After an unrelated change of the engine, the seed passed under 100 other orders of its events, although the cause was untouched. It could therefore not serve as a test.
-- **Test.** `EngineRepairTest.UrgentRepairReplacesARateLimitedOneThatWaitsForAWithheldShare` builds the state directly.
+- **Failed attempt.** After an unrelated change of the engine, the seed passed under 100 other orders of its events, although the cause was untouched. It could therefore not serve as the only test.
+- **Test.** `EngineRepairTest.UrgentRepairReplacesARateLimitedOneThatWaitsForAWithheldShare` builds the state directly. `SimulatorTest.RepairBesideAWithheldShareCausesNoRefusal` replays the seed.

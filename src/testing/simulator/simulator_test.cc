@@ -234,6 +234,9 @@ TEST_F(SimulatorTest, PromptRunsAlthoughItsBlocksNeverBecomeResidentTogether) {
     EXPECT_EQ(simulator_.RunScenario(GenerateScenario(seed)).violation, "") << "seed " << seed;
 }
 
+// After a power cut, a quorum of the blocks' shares needs a device that withholds them.
+TEST_F(SimulatorTest, RepairBesideAWithheldShareCausesNoRefusal) { RunEventOrders(20'460'001'919); }
+
 // More than f devices lie so that some rounds succeed, but no answer advances.
 TEST_F(SimulatorTest, RepeatedRecomputationsAreAPauseOfTheStation) {
   for (const uint64_t seed : {460'003'691ULL, 20'460'012'707ULL}) RunEventOrders(seed);
