@@ -15,6 +15,6 @@
 | `Neem oil` above `potassium soap` became one product in a DOCX cell | Needs three words in the second line |
 | Yield over an area in `m^2` lost its fraction bar | Needs TeX's distance for one part, since an exponent moves the other |
 
-- **Cost.** Needless marks return for a row of units with a gap, for a bottom-aligned row of two lines beside a merged first cell, and for the first row with an empty first cell if it starts a page. `Spray every` above `other day` gets a `;` beside a cell with an empty last paragraph. Two tests had these last two layouts, and now have an earlier such row and a third word. Two tables side by side are one if the right one starts with a column of numbers. Among the generated files and 45 manuals of the earlier checks, only the slide with words in boxes reads differently.
+- **Cost.** Needless marks return for a row of units with a gap, for a bottom-aligned row of two lines beside a merged first cell, and for the first row with an empty first cell if it starts a page. `Spray every` above `other day` gets a `;` beside a cell with an empty last paragraph. These last two layouts are expected failures in `test_whole_row_with_an_empty_first_cell_is_not_joined` and `test_phrase_with_a_second_line_of_two_words_gets_no_separator`. Two tables side by side are one if the right one starts with a column of numbers. Among the generated files and 45 manuals of the earlier checks, only the slide with words in boxes reads differently.
 - **Limits.** [Some layouts stay ambiguous](pdf-layout-changes-meaning.md#open-cases).
 - **Test.** The cases from `format_sheet` in `tests/pages/test_pdf_graphics.py`, `lines-in-cells`, `merged-cells-below-the-header`, `test_row_that_is_split_between_paragraphs_is_marked`, `test_next_page_has_the_header_of_a_table_with_a_note` and `test_underlined_words_are_no_numerator`.

@@ -6,4 +6,4 @@
 - **Fix.** Every cell with text must continue a sentence, and its line on the previous page must have had no room for the next word. A row of several cells is a row of its own if one had room, none continues, and an earlier row has an empty first cell. Anything between is marked.
 - **Limits.** The first example is now marked, although its rows are whole. Room is known only in a table with borders.
 - **Cost.** Some whole rows at a page break get a needless mark. The time was not measured.
-- **Test.** `test_whole_row_with_an_empty_first_cell_is_not_joined` in `tests/pages/test_pdf_flow.py`. The split cell of `test_next_page_has_the_header_and_the_whole_row` now fills its line, as a wrapped one does.
+- **Test.** `test_whole_row_with_an_empty_first_cell_is_not_joined` in `tests/pages/test_pdf_flow.py`.

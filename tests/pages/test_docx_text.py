@@ -428,6 +428,15 @@ def test_each_construct_arrives_or_is_marked(chat_page, tmp_path):
     assert '"14"' in readings["small-digit.docx"].notices[0]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/documents-exemptions-hide-changes.md"
+)
+def test_phrase_with_a_second_line_of_two_words_gets_no_separator(chat_page):
+    row = [make_lines_cell("Spray every", "other day"), make_lines_cell("2", "")]
+    [text] = read_many_documents(chat_page, [make_package(make_table([row]))])
+    assert text.strip() == "Spray every other day | 2"
+
+
 @pytest.mark.parametrize("compression", [zipfile.ZIP_DEFLATED, zipfile.ZIP_STORED])
 def test_damaged_archive_is_refused_or_marked(chat_page, compression):
     content = recompress_archive(generate_document(1)[0], compression)

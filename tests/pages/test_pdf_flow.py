@@ -136,39 +136,47 @@ def test_cells_with_headings_stay_under_their_header(read_pdf):
     ]
 
 
+@pytest.mark.parametrize("remark", ["Any time but", "Any time of the day but"])
 @pytest.mark.parametrize(
     ("next_rows", "expected_last_row", "expected_first_row"),
     [
-        (["||not in bloom"], *["Oil | 2 kg | Any time of the day but not in bloom"] * 2),
-        ([HEADER, "||not in bloom"], *["Oil | 2 kg | Any time of the day but not in bloom"] * 2),
-        (
-            ["||Not May"],
-            "Oil | 2 kg | Any time of the day but [rows unclear]",
-            "| | Not May [rows unclear]",
-        ),
-        (["Neem|4 L|Nursery"], "Oil | 2 kg | Any time of the day but", "Neem | 4 L | Nursery"),
+        (["||not in bloom"], *["Oil | 2 kg | {} not in bloom"] * 2),
+        ([HEADER, "||not in bloom"], *["Oil | 2 kg | {} not in bloom"] * 2),
+        (["||Not May"], "Oil | 2 kg | {} [rows unclear]", "| | Not May [rows unclear]"),
+        (["Neem|4 L|Nursery"], "Oil | 2 kg | {}", "Neem | 4 L | Nursery"),
     ],
 )
 def test_next_page_has_the_header_and_the_whole_row(
-    read_pdf, next_rows, expected_last_row, expected_first_row
+    read_pdf, remark, next_rows, expected_last_row, expected_first_row
 ):
-    html = format_table(HEADER, "Oil|2 kg|Any time of the day but") + format_table(
-        *next_rows, "Soap|9 kg|Dusk"
-    )
+    html = format_table(HEADER, f"Oil|2 kg|{remark}") + format_table(*next_rows, "Soap|9 kg|Dusk")
     assert read_pdf(html) == [
-        [HEADER, expected_last_row],
-        [HEADER, expected_first_row, "Soap | 9 kg | Dusk"],
+        [HEADER, expected_last_row.format(remark)],
+        [HEADER, expected_first_row.format(remark), "Soap | 9 kg | Dusk"],
     ]
 
 
 @pytest.mark.parametrize(
-    ("treatment", "mark"), [("chlorpyrifos", " [rows unclear]"), ("Set traps", "")]
+    ("earlier_rows", "treatment", "mark"),
+    [
+        (["Tea|Rust|Oil", "|Scale|Soap"], "chlorpyrifos", " [rows unclear]"),
+        (["Tea|Rust|Oil", "|Scale|Soap"], "Set traps", ""),
+        ([], "chlorpyrifos", " [rows unclear]"),
+        pytest.param(
+            [],
+            "Set traps",
+            "",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bugs/documents-exemptions-hide-changes.md",
+            ),
+        ),
+    ],
 )
-def test_whole_row_with_an_empty_first_cell_is_not_joined(read_pdf, treatment, mark):
+def test_whole_row_with_an_empty_first_cell_is_not_joined(read_pdf, earlier_rows, treatment, mark):
     header = "Crop|Pest|Treatment"
-    html = format_table(
-        header, "Tea|Rust|Oil", "|Scale|Soap", "Coffee|A mite|Lime and copper sulfate"
-    )
+    html = format_table(header, *earlier_rows, "Coffee|A mite|Lime and copper sulfate")
     pages = read_pdf(html + format_table(header, f"|Berry borer|{treatment}", "Tea|Mite|Oil"))
     assert pages[0][-1] == f"Coffee | A mite | Lime and copper sulfate{mark}"
     assert pages[1][1] == f"| Berry borer | {treatment}{mark}"
