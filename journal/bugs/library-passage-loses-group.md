@@ -4,6 +4,6 @@
 - **How it showed.** A CSV file named each crop once. A later passage had `,,Oil,1` without a crop.
 - **Cause.** A passage repeated only titles, headers and subheadings.
 - **Fix.** It also repeats the rows that have text above its first row's leading empty cells.
-- **Limits.** Like titles, those rows are left out if they do not fit.
+- **Limits.** Rows that do not fit are [shortened](library-group-rows-do-not-fit.md).
 - **Cost.** The repeated rows take room from a passage's 800 bytes, so such a table may need more passages. The time was not measured.
 - **Test.** `SplitTableTest.RowUnderEmptyCellsKeepsTheRowsThatNameItsGroup`.

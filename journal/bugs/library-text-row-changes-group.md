@@ -5,5 +5,5 @@
 - **Cause.** A row without numbers may be a header, so a passage repeats it. It then named no group, and was repeated before the rows that do.
 - **Fix.** Every row may name a group, and repeated rows keep the order of the document. A row that is repeated after the end of its group brings the rows that name that group.
 - **Rejected.** Dropping such a row at the end of its group would drop a second header with an empty first cell.
-- **Cost.** A passage may repeat one more row, and the rows that name up to two ended groups. Like titles, all rows of groups are left out if the repeated rows exceed 650 bytes.
+- **Cost.** A passage may repeat one more row, and the rows that name up to two ended groups. Above 650 bytes, the rows of groups are [shortened](library-group-rows-do-not-fit.md).
 - **Test.** `SplitTableTest.GroupThatStartsWithoutNumbersKeepsItsName`, `RowWithoutNumbersFollowsTheNameOfItsGroup` and `RowWithoutNumbersIsRepeatedWithItsGroup`.

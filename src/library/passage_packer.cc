@@ -116,8 +116,11 @@ class PassagePacker {
 
   // Starts a passage with `row`. Returns false if the table's header does not fit beside it.
   bool AppendWithContext(const TableRow& row) {
-    for (const bool includes_titles : {true, false}) {
-      const std::string context = JoinRows(context_.ListRows(row, includes_titles));
+    for (const std::string& context :
+         {JoinRows(context_.ListRows(row, /*includes_titles=*/true)),
+          context_.FormatShortContext(row, /*includes_ended_subheadings=*/true),
+          context_.FormatShortContext(row, /*includes_ended_subheadings=*/false),
+          JoinRows(context_.ListRows(row, /*includes_titles=*/false))}) {
       if (context.size() > kMaxContextBytes || context.size() + row.text.size() > kMaxPassageBytes)
         continue;
       // A caption need not be repeated directly after itself.
@@ -134,7 +137,8 @@ class PassagePacker {
     return false;
   }
 
-  // Each passage of the row starts with its first cell, after the titles if they fit.
+  // Each passage of the row starts with its first cell, after the titles and the names of its
+  // groups if they fit. With uncertain headings, the row keeps its form and gets no labels.
   void AppendLabeledCells(const TableRow& row) {
     const auto format_label = [&](size_t index) {
       const std::string heading = context_.FormatHeading(row, index);
@@ -145,14 +149,21 @@ class PassagePacker {
       has_row_context_ = false;
       return;
     }
-    std::string name = format_label(0) + std::string(TruncateUtf8(row.cells[0], kMaxLabelBytes));
+    const bool has_labels = !context_.HasInnerHeader(row);
+    std::string name(TruncateUtf8(row.cells[0], kMaxLabelBytes));
+    if (has_labels && !name.empty()) name.insert(0, format_label(0));
     if (!name.empty()) name += "\n";
-    std::vector<const TableRow*> title_rows = context_.ListRows(row, /*includes_titles=*/true);
-    std::erase_if(title_rows, [](const TableRow* other) { return other->cells.size() > 1; });
-    std::string titles = JoinRows(title_rows);
+    std::string titles = context_.FormatTitles(row);
     if (titles.size() + name.size() > 2 * kMaxLabelBytes) titles.clear();
     name.insert(0, titles);
     ClosePassage();
+    if (!has_labels) {
+      const std::string context =
+          context_.FormatShortContext(row, /*includes_ended_subheadings=*/true);
+      AppendProse((context.size() <= kMaxPassageBytes / 2 ? context : titles) + row.text, name);
+      ClosePassage();
+      return;
+    }
     for (size_t index = 0; index < row.cells.size(); ++index) {
       if (row.cells[index].empty()) continue;
       const std::string line = format_label(index) + row.cells[index];

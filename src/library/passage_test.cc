@@ -159,6 +159,54 @@ TEST(SplitTableTest, RowWithoutNumbersDoesNotEndItsGroup) {
   EXPECT_THAT(FindPassage(SplitTable(text), "Lastcide"), HasSubstr("Maize"));
 }
 
+TEST(SplitTableTest, GroupRowsThatDoNotFitAreRepeatedAsNames) {
+  const std::string text = fmt::format(
+      "Crop,Product,Dose,Notes\nMaize,Urea,120,{0}\n,Tar,banned\nBeans,DAP,60,{0}\n,Lead,banned\n"
+      "Rice,Potash,40,{0}\n{1},Lastcide,3",
+      RepeatText("Cover it. ", 22), RepeatText(",Soap,2\n", 99));
+  EXPECT_THAT(FindPassage(SplitTable(text), "Lastcide"),
+              ::testing::StartsWith(
+                  "Crop,Product,Dose,Notes\nMaize\n,Tar,banned\nBeans\n,Lead,banned\nRice\n,"));
+}
+
+TEST(SplitTableTest, KnownIssueGroupIsOmittedBelowALongHeader) {
+  const std::string text = "Crop,Product,Dose" + RepeatText(",Remark", 90) + "\nMaize,Urea,120\n" +
+                           RepeatText(",Soap,2\n", 99) + ",Lastcide,3";
+  const std::string passage = FindPassage(SplitTable(text), "Lastcide");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(passage, HasSubstr("Maize")), "Maize");
+}
+
+TEST(SplitTableTest, RepeatedRowKeepsItsSubheading) {
+  const std::string text = "Product,Dose,Days\nMaize,,\nUrea,120,7\nLime,500,7\nRice,,\n" +
+                           RepeatText("Soap,2,7\n", 99) + "Lastcide,3,7";
+  EXPECT_THAT(FindPassage(SplitTable(text), "Lastcide"),
+              ::testing::StartsWith("Product,Dose,Days\nMaize,,\nUrea,120,7\nRice,,\n"));
+}
+
+TEST(SplitTableTest, EndedSubheadingDoesNotDisplaceTheCurrentOne) {
+  const std::string long_line = RepeatText("Maize ", 32) + "\n";
+  const std::string start = "Product,Dose,Days" + RepeatText(",Remark", 40) + "\n" + long_line +
+                            long_line + "Urea,120,7\nLime,500,7\nRice\n";
+  EXPECT_THAT(
+      FindPassage(SplitTable(start + RepeatText("Soap,2,7\n", 99) + "Lastcide,3,7"), "Lastcide"),
+      HasSubstr("Rice"));
+  const std::string long_row = "Soap,2,7," + RepeatText("Cover it. ", 90) + "Done.";
+  EXPECT_THAT(FindPassage(SplitTable(start + long_row), "Done"),
+              ::testing::StartsWith("Rice\nSoap\n"));
+}
+
+TEST(SplitTableTest, LongRowKeepsItsGroupAndGetsNoLabelFromAnotherRow) {
+  const std::string start = "Crop,Product,Dose,Notes\nMaize,Urea,120\n";
+  const std::string end = "Rice,Potash,40\n,Lastcide,3," + RepeatText("Cover it. ", 90) + "Done.";
+  EXPECT_THAT(FindPassage(SplitTable(start + end), "Lastcide"),
+              ::testing::StartsWith("Rice\nProduct: Lastcide\nDose: 3"));
+  const std::vector<std::string> passages = SplitTable(start + ",Tar,banned\n" + end);
+  EXPECT_THAT(
+      FindPassage(passages, "Lastcide"),
+      ::testing::StartsWith("Crop,Product,Dose,Notes\nMaize\n,Tar,banned\nRice\n,Lastcide,3,"));
+  EXPECT_THAT(FindPassage(passages, "Done"), ::testing::StartsWith("Rice\n"));
+}
+
 TEST(SplitTableTest, EachPassageHasAllTitleLines) {
   const std::string titles = "Doses for maize\nAll values per plant\nSource: trial\nRevised\n";
   const std::string long_row = "Longcide," + RepeatText("Read the label. ", 60) + ",77\n";

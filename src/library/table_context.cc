@@ -105,6 +105,18 @@ size_t CountLeadingEmptyCells(const TableRow& row) {
   return std::ranges::find_if_not(row.cells, &std::string::empty) - row.cells.begin();
 }
 
+// Returns a line with the cells of `group_row` that are above the leading empty cells of
+// `next_row`, and at least its first text.
+std::string FormatGroupName(const TableRow& group_row, const TableRow& next_row) {
+  const size_t start = CountLeadingEmptyCells(group_row);
+  const size_t end =
+      std::min(std::max(CountLeadingEmptyCells(next_row), start + 1), group_row.cells.size());
+  std::string name;
+  for (size_t index = start; index < end; ++index)
+    name += (name.empty() ? "" : " ") + group_row.cells[index];
+  return name + "\n";
+}
+
 // Such a line only separates a header from its rows.
 bool IsRuleLine(const TableRow& row) {
   return row.text.find_first_not_of(" \t-=_+|:") == std::string::npos;
@@ -204,7 +216,12 @@ void TableContext::UpdateGroupRows(const TableRow& row, bool is_separated) {
     return (is_inner_header && is_separated) || !recent_lines_.empty() ||
            CountLeadingEmptyCells(*other) >= CountLeadingEmptyCells(row);
   });
-  if (is_inner_header) group_rows_by_inner_header_[&row] = group_rows_;
+  if (is_inner_header) {
+    std::vector<const TableRow*>& group = group_rows_by_inner_header_[&row] = group_rows_;
+    for (const TableRow* other : inner_headers_) {
+      if (other->cells.size() < 2) group.push_back(other);
+    }
+  }
   group_rows_.push_back(&row);
 }
 
@@ -230,6 +247,43 @@ std::vector<const TableRow*> TableContext::ListRows(const TableRow& row,
   std::sort(rows.begin(), rows.end());
   rows.erase(std::unique(rows.begin(), rows.end()), rows.end());
   return rows;
+}
+
+bool TableContext::IsEndedSubheading(const TableRow& row) const {
+  return row.cells.size() < 2 && std::ranges::count(titles_, &row) == 0 &&
+         std::ranges::count(header_, &row) == 0 && std::ranges::count(inner_headers_, &row) == 0;
+}
+
+std::string TableContext::FormatShortContext(const TableRow& row,
+                                             bool includes_ended_subheadings) const {
+  std::vector<const TableRow*> rows = ListRows(row, /*includes_titles=*/true);
+  if (!includes_ended_subheadings)
+    std::erase_if(rows, [&](const TableRow* other) { return IsEndedSubheading(*other); });
+  const std::vector<const TableRow*> headers = ListRows(row, /*includes_titles=*/false);
+  std::string text;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const TableRow& next_row = index + 1 < rows.size() ? *rows[index + 1] : row;
+    const bool is_whole =
+        rows[index]->cells.size() < 2 || std::ranges::count(headers, rows[index]) > 0;
+    text += is_whole ? rows[index]->text + "\n" : FormatGroupName(*rows[index], next_row);
+  }
+  return text;
+}
+
+std::string TableContext::FormatTitles(const TableRow& row) const {
+  std::string text;
+  for (const TableRow* other : ListRows(row, /*includes_titles=*/true)) {
+    if (other->cells.size() < 2 && !IsEndedSubheading(*other)) text += other->text + "\n";
+  }
+  for (size_t index = 0; index + 1 < group_rows_.size() && group_rows_.back() == &row; ++index)
+    text += FormatGroupName(*group_rows_[index], *group_rows_[index + 1]);
+  return text;
+}
+
+bool TableContext::HasInnerHeader(const TableRow& row) const {
+  return std::ranges::any_of(inner_headers_, [&](const TableRow* other) {
+    return other != &row && other->cells.size() > 1;
+  });
 }
 
 std::string TableContext::FormatHeading(const TableRow& row, size_t index) const {

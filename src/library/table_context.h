@@ -29,10 +29,18 @@ class TableContext {
 
   // Returns the rows that precede and explain `row`, which is the last one added.
   std::vector<const TableRow*> ListRows(const TableRow& row, bool includes_titles) const;
+  // Returns the lines of all those rows, with only the name in place of each row that names a
+  // group.
+  std::string FormatShortContext(const TableRow& row, bool includes_ended_subheadings) const;
+  // Returns the titles, the latest subheading, and the name of each group that contains `row`.
+  std::string FormatTitles(const TableRow& row) const;
+  // Whether a row of the body may be the header of `row`, so that its headings are uncertain.
+  bool HasInnerHeader(const TableRow& row) const;
   // Returns the headings of the column at `index`, or an empty text.
   std::string FormatHeading(const TableRow& row, size_t index) const;
 
  private:
+  bool IsEndedSubheading(const TableRow& row) const;
   void AddSingleCell(const TableRow& row);
   void StartTable(const TableRow& row);
   bool ExtendsHeader(const TableRow& row, std::span<const TableRow> next_rows) const;
@@ -43,7 +51,8 @@ class TableContext {
   std::vector<const TableRow*> header_;
   // Rows within the body that may be a subheading, or the header of the rows after them.
   std::vector<const TableRow*> inner_headers_;
-  // For each of `inner_headers_` that may be a row of a group, the rows that name that group.
+  // For each of `inner_headers_` that may be a row of a group, its subheading and the rows that
+  // name that group.
   std::map<const TableRow*, std::vector<const TableRow*>> group_rows_by_inner_header_;
   // The last row of the body, after the rows that have text above its leading empty cells.
   std::vector<const TableRow*> group_rows_;
