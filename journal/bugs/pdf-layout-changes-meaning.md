@@ -54,7 +54,7 @@ Each round of new rules had caused regressions, so this one only marks a layout,
 
 | Layout | Before | Now |
 |---|---|---|
-| Two bordered blocks with the same rows, painted row by row | Two tables, the second without the names of its rows | One table with the empty column, which is right for one table and for two |
+| Two bordered blocks with the same rows, painted row by row | Two tables, the second without the names of its rows | One table with the empty column. This was [undone](pdf-joined-tables-lose-context.md) |
 | A borderless header that omits one column of the grid below it | The headings moved left | It keeps the empty column |
 | A page's first row without numbers | It read as a new header | `[columns unclear]`, if it has the format of the previous page's body, and that page's header has another |
 | A heading alone in its line | It read as a title | `[columns unclear]`, if it has the header's font and is aligned with later columns |
@@ -67,7 +67,7 @@ Each round of new rules had caused regressions, so this one only marks a layout,
 
 - **Check.** The text of 543 earlier files was compared, 45 manuals among them. Ten changed, each for one of these layouts. No file that had been read correctly gained a mark.
 - **Wrong guesses.** The mark for a page's first row first applied to tables in one format too, and hit three pages of a manual's table that has no header. A rule of a narrow table counted as an inner bar, because rounding made it narrower than the next.
-- **Cost.** A table of text that continues without its bold or shaded header has a mark on its second page, and none on later ones. A signature above a line of exactly its width, with a centered title below, gets a needless mark. Two separate tables with the same rows arrive side by side. A paper with many large brackets has a mark for each.
+- **Cost.** A table of text that continues without its bold or shaded header has a mark on its second page, and none on later ones. A signature above a line of exactly its width, with a centered title below, gets a needless mark. A paper with many large brackets has a mark for each.
 - **Test.** `tests/pages/test_estimated_layouts.py`, and the tests of roots, brackets and overlines in `tests/pages/test_pdf_flow.py`.
 
 ## Open cases
@@ -81,6 +81,12 @@ Each is an expected failure in `tests/pages/test_estimated_layouts.py`. A rule o
 | `borderless-table-beside-a-grid` | One table, without the gap | A table with partial borders |
 | `short-columns-with-plain-headings` | One row of two cells, each with its heading and text | A row of two cells |
 | `stacked-symbols-outside-tex` | Cells, as in `5; 2` | A cell of two lines |
+| `empty-column-before-text` | Two tables | Two tables side by side |
+| `next-page-that-starts-with-capitalized-words` | A row as the header | A new table with a plain header |
+| `borderless-table-below-a-wider-one` | The empty columns of the previous table | Rows after a subheading |
+| `text-box-of-two-words` | A cell in each line of the paragraph | A column of short cells |
+| `tabbed-value-that-wraps-to-the-margin` | The value's second line in its label | A label of two lines |
+| `title-in-the-second-column` | A needless mark | A heading of that column |
 | `red-first-row` | No color | A red header |
 | `stripes-without-a-legend` | No color | Decorative stripes |
 | `nested-bullets-in-two-colors` | Needless color labels | Dots whose colors give a status |

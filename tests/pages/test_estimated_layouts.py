@@ -148,8 +148,11 @@ def format_sections(heading="<h3>{}</h3>", letterhead=LETTERHEAD):
 
 
 def make_fraction_pdf(texts, bars):
-    """`texts` has the x, y and text of each part, and `bars` the x, y and width of each rule."""
-    operators = [f"BT /F2 10 Tf {x} {y} Td ({text}) Tj ET" for x, y, text in texts]
+    """`texts` has each part's x, y, text and any size, and `bars` each rule's x, y and width."""
+    operators = [
+        f"BT /F2 {size[0] if size else 10} Tf {x} {y} Td ({text}) Tj ET"
+        for x, y, text, *size in texts
+    ]
     operators += [f"{x} {y} {width} 0.4 re f" for x, y, width in bars]
     return make_pdf([f"ET {' '.join(operators)} BT".encode()])
 
@@ -161,6 +164,14 @@ def make_overflowing_row():
         make_table([[EXACT_HEIGHT, "Rye", make_cell(make_paragraph(run))]], [2000, 2300])
     )
 
+
+DOSE_GRID = ["Crop|Urea|DAP|Lime", "Maize|120|40|500", "Rice|90|30|400"]
+NEIGHBOR_GRIDS = format_grid("Plot|Urea|~|Plot|DAP", "North|1|~|East|3", "South|2|~|West|4")
+RULED_TABLE = (
+    "<style>td,th {{border-bottom:1px solid;padding:6px 20px}}</style>"
+    "<table style='border-collapse:collapse;font:14px Arial'>{}<tr><th>Product<th>Dose<th>Days"
+    "<tr><td>Urea<td>120<td>7<tr><td>Lime<td>500<td>30</table>"
+)
 
 # As CASES, but the content may be HTML to print.
 AMBIGUOUS_CASES = {
@@ -184,11 +195,6 @@ AMBIGUOUS_CASES = {
         "a.pdf",
         make_fraction_pdf([(100, 707.5, "Weight"), (106, 692.5, "Area")], [(100, 702.3, 36)]),
         "(Weight)/(Area)",
-    ),
-    "empty-column-before-text": (
-        "a.pdf",
-        format_grid("Product|L|~|Status|Days", "Neem|1|~|Allowed|3", "Tar|2|~|Banned|9"),
-        "Tar | 2 | | Banned",
     ),
     "incomplete-header-above-text": (
         "a.pdf",
@@ -216,9 +222,116 @@ AMBIGUOUS_CASES = {
         + format_grid("Tar|Never", "Ash|3"),
         "Product | Dose\nTar",
     ),
+    "next-page-after-a-plain-header": (
+        "a.pdf",
+        format_grid("Product|Dose", "Neem|1", "Oil|2") + format_grid("Tar|banned", "Ash|3"),
+        "Product | Dose\nTar",
+    ),
+    "next-page-of-two-neighbor-tables": (
+        "a.pdf",
+        NEIGHBOR_GRIDS + format_grid("Hill|5|~|Lake|7", "Ford|6|~|Pond|8"),
+        "Plot | Urea\nHill",
+    ),
+    "borderless-row-below-a-grid": (
+        "a.pdf",
+        format_grid(*DOSE_GRID, "~Beans|~|~60|~300"),
+        "Beans | | 60",
+    ),
+    "borderless-headings-above-a-grid": (
+        "a.pdf",
+        format_grid("~|~Dry|~|~Wet", *DOSE_GRID),
+        "Dry | | Wet",
+    ),
+    "borderless-heading-above-a-grid": (
+        "a.pdf",
+        format_grid("~|~|~|~Organic", *DOSE_GRID),
+        "| Organic",
+    ),
+    "caption-after-another-table": (
+        "a.pdf",
+        RULED_TABLE.format("") + "<h2>Next</h2>" + RULED_TABLE.format("<caption>Maize</caption>"),
+        "Maize\nProduct | Dose",
+    ),
+    "wide-fraction": (
+        "a.pdf",
+        make_fraction_pdf(
+            [(50, 700, "y ="), (80, 707, "x" * 40), (191, 693, 600)], [(80, 702.3, 240)]
+        ),
+        "/(600)",
+    ),
+    "fraction-with-a-high-exponent": (
+        "a.pdf",
+        make_fraction_pdf(
+            [(50, 700, "y ="), (80, 707, "m"), (86, 712, 2, 7), (82, 693, 9)], [(80, 702.3, 10.2)]
+        ),
+        "(m^2)/(9)",
+    ),
+    "fraction-in-an-exponent": (
+        "a.pdf",
+        make_fraction_pdf([(50, 700, 16), (63, 706.5, 1, 5), (63, 701.5, 2, 5)], [(63, 705.2, 3)]),
+        "16^(1/2)",
+    ),
+    "overlined-letter": (
+        "a.pdf",
+        make_fraction_pdf([(50, 700, "x = y")], [(74, 705.5, 6)]),
+        "y\u0305",
+    ),
 }
 
 MISREAD_CASES = {
+    "empty-column-before-text": (
+        "a.pdf",
+        format_grid("Product|L|~|Status|Days", "Neem|1|~|Allowed|3", "Tar|2|~|Banned|9"),
+        "2 | Banned",
+    ),
+    "next-page-that-starts-with-capitalized-words": (
+        "a.pdf",
+        format_grid("Product|Dose", "Neem|1", "Oil|2") + format_grid("Tar|Banned", "Ash|3"),
+        "Product | Dose\nTar",
+    ),
+    "borderless-table-below-a-wider-one": (
+        "a.pdf",
+        make_borderless_table(
+            [
+                ["Product", "Days", "Dose"],
+                ["Oil", 1, 2],
+                ["Soap", 3, 4],
+                [],
+                ["Prices"],
+                ["Bag", "", 30],
+                ["Can", "", 45],
+            ],
+            [50, 140, 230],
+        ),
+        "Bag | 30",
+    ),
+    "text-box-of-two-words": (
+        "a.pdf",
+        make_fraction_pdf(
+            [
+                (50, 700, "Spray the leaves with no more than"),
+                (50, 688, "two liters of oil in each of the"),
+                (50, 676, "weeks before the trees start to flower in spring."),
+                (290, 700, "Never"),
+                (290, 688, "Paraquat"),
+            ],
+            [],
+        ),
+        "more than\ntwo liters",
+    ),
+    "tabbed-value-that-wraps-to-the-margin": (
+        "a.pdf",
+        make_borderless_table(
+            [
+                ["Crop:", "Maize"],
+                ["Dose:", "Use two liters of oil but"],
+                ["never in flower"],
+                ["Days:", "Seven"],
+            ],
+            [50, 140],
+        ),
+        "but never in flower",
+    ),
     # The 5 spans two columns. Beside an empty cell, it would have the same bytes.
     "left-aligned-merged-number": (
         "a.pdf",
@@ -272,6 +385,21 @@ ORDINARY_CASES = {
         "a.pdf",
         make_borderless_table([["Doses"], *DOSE_ROWS], [50, 140, 230]),
     ),
+    "date-above-the-last-column": (
+        "a.pdf",
+        make_borderless_table(
+            [["", "", "12 May 2026"], ["Product", "Days", "Maximum dose"], *DOSE_ROWS[1:]],
+            [50, 140, 230],
+        ),
+    ),
+    "title-and-date-around-a-grid": (
+        "a.pdf",
+        format_grid("~Doses", *DOSE_GRID, "~Ana|~|~|~12 May 2026"),
+    ),
+    "next-page-with-another-plain-header": (
+        "a.pdf",
+        format_grid("Product|Dose", "Neem|1", "Oil|2") + format_grid("Pest|Days", "Rust|3"),
+    ),
     "centered-title": (
         "a.pdf",
         make_borderless_table([["", "Dosages"], *DOSE_ROWS], [50, 140, 230]),
@@ -279,6 +407,10 @@ ORDINARY_CASES = {
 }
 
 NEEDLESSLY_MARKED_CASES = {
+    "title-in-the-second-column": (
+        "a.pdf",
+        make_borderless_table([["", "Soil"], *DOSE_ROWS], [50, 140, 230]),
+    ),
     "nested-bullets-in-two-colors": (
         "a.pdf",
         "<style>li::marker {color:green} li li::marker {color:blue}</style>"
@@ -320,3 +452,11 @@ def test_ordinary_layout_has_no_label_or_mark(page, page_station, name, source):
     open_page(page, page_station.replicas[0])
     text = read_source(page, name, source)
     assert "[" not in text, text
+
+
+def test_neighbor_table_keeps_its_own_header_and_note(page, page_station):
+    open_page(page, page_station.replicas[0])
+    next_page = format_grid("~|~|~|Lake|7", "~|~|~|Pond|8")
+    assert "Plot | DAP\nLake | 7" in read_source(page, "a.pdf", NEIGHBOR_GRIDS + next_page)
+    grids = format_grid("Oil|L|~|Salt|kg", "Neem|1|~|Tar|3|~banned", "Soy|2|~|Lime|9")
+    assert "Tar | 3 | banned" in read_source(page, "a.pdf", grids)

@@ -83,7 +83,7 @@ HTML_CASES = {
         "Crop | Product | Dose\nRice | Urea; DAP | 80"
     ),
     format_sheet("Oil|L|~|Salt|kg", "Neem|1|~|Urea|31", "Soy|2|~|Lime|9"): (
-        "Oil | L | | Salt | kg\nNeem | 1 | | Urea | 31\nSoy | 2 | | Lime | 9"
+        "Oil | L\nNeem | 1\nSoy | 2\nSalt | kg\nUrea | 31\nLime | 9"
     ),
     format_sheet("Oil|L|~|Salt|kg", "Neem|1|~|Urea|31", "Soy|2|~|Lime|9", "Tar|3"): (
         "Oil | L\nNeem | 1\nSoy | 2\nTar | 3\nSalt | kg\nUrea | 31\nLime | 9"

@@ -21,6 +21,12 @@ const MATH_AXIS_HEIGHT = 0.25; // Of a fraction's bar above the baseline of its 
 const TEX_FRACTION_OFFSETS = [-0.427, 0.936]; // Of the baselines of a displayed fraction from its bar.
 const MAX_TEX_OFFSET_ERROR = 0.02;
 const MIN_OVERLINE_RISE = 0.65;
+const MIN_LETTER_OVERLINE_RISE = 0.5;
+const MAX_LETTER_OVERLINE_RISE = 0.9;
+const MIN_EXPONENT_BAR_RISE = 0.45; // Above the baseline of the base.
+// Of the center of a fraction's glyph from its bar.
+const MAX_JOINED_GLYPH_DISTANCE = 1.1;
+const MAX_MARKED_GLYPH_DISTANCE = 1.4;
 const MAX_FORMULA_HEIGHT = 3;
 const MAX_FRACTION_WIDTH_POINTS = 200;
 const MAX_FRACTION_GAP_POINTS = 8;
@@ -180,16 +186,26 @@ function findNearestGlyph(glyphs, bar) {
   return glyphs.filter((other) => !isBlank(other)).reduce((nearest, other) => (measureDistance(other) <= measureDistance(nearest) ? other : nearest));
 }
 
+// Whether the fraction that has `bar` and the glyph `first` is smaller than `base`, and raised directly after it.
+function isExponentOf(base, bar, first) {
+  const rise = (base?.baseline - bar.top) / base?.size;
+  return rise > MIN_EXPONENT_BAR_RISE && rise < 1 && first.size < MAX_SCRIPT_SIZE_RATIO * base.size && Math.abs(bar.left - base.right) < MAX_DIGIT_GAP * base.size;
+}
+
 // Replaces a fraction's numerator and denominator, which are centered on their bar, with one glyph at the
 // baseline of the text beside them, if there is any. An uncertain or nested fraction that it leaves gets a mark.
 function joinFractions(glyphs, rules) {
   const result = [...glyphs];
   const glyphIndex = new BoxIndex(rules.length > 0 ? glyphs : []);
-  const mayBeBar = (rule) => getWidth(rule) > getHeight(rule) && getWidth(rule) < MAX_FRACTION_WIDTH_POINTS && glyphIndex.findBoxes(rule, MAX_FRACTION_GAP_POINTS).length > 1;
-  const bars = rules.filter(mayBeBar);
-  const joinedBars = new Set();
-  for (const bar of bars) {
-    const isNear = (glyph, size) => glyph.left >= bar.left - 1 && glyph.right <= bar.right + 1 && Math.abs(getCenter(glyph)[1] - bar.top) < 1.1 * size;
+  const mayBeBar = (rule) => getWidth(rule) > getHeight(rule) && glyphIndex.findBoxes(rule, MAX_FRACTION_GAP_POINTS).length > 1;
+  const allBars = rules.filter(mayBeBar);
+  const bars = allBars.filter((rule) => getWidth(rule) < MAX_FRACTION_WIDTH_POINTS);
+  const [joinedBars, foundBars] = [new Set(), new Set()];
+  // The second pass only marks the fractions that are too wide or too tall for the first.
+  for (const [bar, marksOnly] of [...bars.map((rule) => [rule, false]), ...allBars.map((rule) => [rule, true])]) {
+    if (foundBars.has(bar)) continue;
+    const maxDistance = marksOnly ? MAX_MARKED_GLYPH_DISTANCE : MAX_JOINED_GLYPH_DISTANCE;
+    const isNear = (glyph, size) => glyph.left >= bar.left - 1 && glyph.right <= bar.right + 1 && Math.abs(getCenter(glyph)[1] - bar.top) < maxDistance * size;
     const start = result.findIndex((glyph) => isNear(glyph, glyph.size));
     let end = start;
     // An exponent is small, and further from the bar than its base.
@@ -197,6 +213,7 @@ function joinFractions(glyphs, rules) {
     const parts = groupAdjacent(result.slice(start, end), (glyph) => getCenter(glyph)[1] < bar.top);
     if (parts.length !== 2 || parts[0][0].baseline > bar.top) continue;
     if (!areCenteredOn(parts, bar)) continue;
+    foundBars.add(bar);
     const isBeside = (glyph) => glyph && Math.abs(getCenter(glyph)[1] - bar.top) < 0.25 * glyph.size && (glyph.right <= bar.left + 1 || glyph.left >= bar.right - 1);
     const neighbor = [result[start - 1], result[end]].find(isBeside);
     const [first] = parts[0];
@@ -207,18 +224,23 @@ function joinFractions(glyphs, rules) {
     const hasWords = parts.some((part) => /\p{L}\p{Ll}{2}/u.test(part.map(({text}) => text).join("")));
     const hasTexOffset = parts.some(([{baseline, size}], index) => Math.abs((baseline - getCenter(bar)[1]) / size - TEX_FRACTION_OFFSETS[index]) < MAX_TEX_OFFSET_ERROR);
     const isDisplayed = !parts.some((part) => hasCells(part, first.size)) && !rules.some(isNextRule) && bar.top - first.baseline > MIN_NUMERATOR_RISE * first.size && ![result[start - 1], result[end]].some(sharesLine);
-    if (!neighbor && !isDisplayed) continue;
+    const isExponent = isExponentOf(result[start - 1], bar, first) && !(neighbor?.size < MAX_SCRIPT_SIZE_RATIO * result[start - 1].size);
+    const unreadableConstruct = isExponent ? "fraction in an exponent" : undefined;
+    parts[1].at(-1).unreadableConstruct ??= unreadableConstruct;
+    if (marksOnly && (neighbor || (isDisplayed && hasTexOffset))) parts[0].at(-1).unreadableConstruct ??= "fraction or underline";
+    if (marksOnly || (!neighbor && !isDisplayed)) continue;
     if (!neighbor && hasWords && !hasTexOffset) {
       if (bar.top - first.baseline > MAX_UNDERLINE_DROP * first.size) parts[0].at(-1).unreadableConstruct = "fraction or underline";
       continue;
     }
     joinedBars.add(bar);
+    if (isExponent) parts[1].at(-1).unreadableConstruct = undefined;
     const [numerator, denominator] = parts.map((part) => buildChunks(joinRadicals(part, rules), new BoxIndex([])).map(formatChunk).join(" "));
     const isSimple = /^\d+$/.test(numerator) && /^\d+$/.test(denominator);
     const text = (/\d$/.test(result[start - 1]?.text) && neighbor === result[start - 1] ? " " : "") + (isSimple ? `${numerator}/${denominator}` : `(${numerator})/(${denominator})`);
     // A radical sign takes the baseline of its radicand.
     const baseline = result[start - 1]?.text === "√" ? bar.top + MATH_AXIS_HEIGHT * first.size : first.baseline;
-    result.splice(start, end - start, {...(neighbor ?? {...first, baseline, top: first.top + baseline - first.baseline, bottom: baseline}), left: bar.left - 1, right: bar.right + 1, text, order: parts[0][0].order, isStruck: false, unreadableConstruct: undefined});
+    result.splice(start, end - start, {...(neighbor ?? {...first, baseline, top: first.top + baseline - first.baseline, bottom: baseline}), left: bar.left - 1, right: bar.right + 1, text, order: parts[0][0].order, isStruck: false, unreadableConstruct});
   }
   for (const bar of bars) {
     if (listInnerBars(bar, bars, glyphs).some((other) => !joinedBars.has(bar) || !joinedBars.has(other))) findNearestGlyph(result, bar).unreadableConstruct = "nested fraction";
@@ -243,6 +265,18 @@ function labelRepeatingDigits(glyphs, ruleIndex) {
   });
 }
 
+// Marks a letter under a bar of its own width, as that of a mean. The bar of a root or a fraction is no overline.
+function markOverlinedLetters(glyphs, ruleIndex) {
+  glyphs.forEach((glyph, index) => {
+    if (!/^\p{L}$/u.test(glyph.text) || glyphs[index - 1]?.text === "√") return;
+    const [x] = getCenter(glyph);
+    const box = {left: x, right: x, top: glyph.baseline - MAX_LETTER_OVERLINE_RISE * glyph.size, bottom: glyph.baseline - MIN_LETTER_OVERLINE_RISE * glyph.size};
+    const hasGlyphWidth = (bar) => getWidth(bar) > getHeight(bar) && ["left", "right"].every((side) => Math.abs(bar[side] - glyph[side]) < MIN_SPACE_WIDTH * glyph.size);
+    const hasNumerator = (bar) => [glyphs[index - 1], glyphs[index + 1]].some((other) => other?.baseline < bar.top && overlapsHorizontally(other, bar));
+    if (ruleIndex.findBoxes(box).some((bar) => hasGlyphWidth(bar) && !hasNumerator(bar))) glyph.unreadableConstruct ??= "overline";
+  });
+}
+
 function buildChunks(glyphs, ruleIndex) {
   const chunks = [];
   let spaces = [];
@@ -264,6 +298,7 @@ export function listChunks(glyphs, rules, ruleIndex) {
   const printedGlyphs = combineAccents(glyphs.filter(({text}) => /[^\u200b\u200c\u200d\ufeff]/.test(text)));
   detectTracking(printedGlyphs);
   labelRepeatingDigits(printedGlyphs, ruleIndex);
+  markOverlinedLetters(printedGlyphs, ruleIndex);
   return buildChunks(joinRadicals(joinFractions(joinRadicals(printedGlyphs, rules, true), rules), rules), ruleIndex);
 }
 

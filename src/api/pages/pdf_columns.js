@@ -11,12 +11,14 @@ import {formatCells, getRowFont} from "./pdf_rows.js";
 // These distances are in font sizes.
 const MAX_CLOSE_ROW_DISTANCE = 3;
 const MAX_ROW_DISTANCE = 10;
+const MAX_GRID_ROW_DISTANCE = 1.7; // Of a baseline from the border above it.
 const MAX_ALIGNMENT_ERROR = 0.3;
 // Of a distance between rows to the usual one.
 const MAX_ROW_DISTANCE_RATIO = 1.45;
 const MAX_HEADING_LENGTH = 40;
 const MIN_EXPLANATION_WORD_COUNT = 6;
 const DOT_LEADER = /\.{5}|(\. ){3}\./;
+const DATE = /\b\d\d?\b\D+(19|20)\d\d\b|\b(19|20)\d\d-\d\d-\d\d\b|\b\d\d?\/\d\d?\/\d\d\b/;
 
 const listOverlapping = (cell, others) => others.filter((other) => overlapsHorizontally(cell, other));
 const listTexts = ({cells}) => cells.map(({fragments}) => fragments[0].text);
@@ -222,7 +224,7 @@ function formatRow(row, rows, columns, fillIndex) {
 function buildTable(rows, fillIndex, contextRows = []) {
   const allRows = [...contextRows, ...rows];
   const columns = findColumns(allRows);
-  return {columns, rows: rows.map((row) => ({...formatRow(row, allRows, columns, fillIndex), font: getFont(row)})), sourceRows: allRows.length > 60 ? [...allRows.slice(0, 10), ...allRows.slice(-50)] : allRows};
+  return {columns, rows: rows.map((row) => ({...formatRow(row, allRows, columns, fillIndex), font: getFont(row), sourceRow: row})), sourceRows: allRows.length > 60 ? [...allRows.slice(0, 10), ...allRows.slice(-50)] : allRows};
 }
 
 // Rows without a header may continue `previous` after a subheading or a page break, and lack one of its columns.
@@ -250,7 +252,7 @@ function formatLine({cells}) {
 // the header in the same font, and starts with a later column or is centered on later columns, but not on the table.
 function mayHeadColumns(line, rows) {
   const [{cells: [cell]}, [header]] = [line, rows];
-  if (rows.length < 3 || !isHeader(listTexts(header)) || rows.every((row) => isHeader(listTexts(row))) || getFont(line) !== getFont(header)) return false;
+  if (rows.length < 3 || !isHeader(listTexts(header)) || rows.every((row) => isHeader(listTexts(row))) || getFont(line) !== getFont(header) || DATE.test(listTexts(line)[0])) return false;
   const columns = measureColumns(rows);
   const tolerance = MAX_ALIGNMENT_ERROR * line.lines[0].size;
   const isCentered = (first, last) => Math.abs(first.left + last.right - cell.left - cell.right) < 2 * tolerance;
@@ -259,7 +261,28 @@ function mayHeadColumns(line, rows) {
   return isClose && columns.some(startsSpan) && cell.left > columns[0].right && cell.right < columns.at(-1).right + tolerance && !isCentered(columns[0], columns.at(-1));
 }
 
-// Returns a block for each table and for each other row, with its `top`. Such a row's block has its `text`.
+// Whether `row` lies within the width of `table`, which has a grid, and is no line of a form.
+function mayBelongToGrid(row, table) {
+  return row.cells[0].left > table.left && row.cells.at(-1).right < table.right && !listTexts(row).some((text) => /\p{L}:( |$)/u.test(text) || DATE.test(text));
+}
+
+// Whether `row`, which has no borders, stands directly on `table` and may have headings of its later columns. A single cell
+// then has the header's font, and is not centered on the table.
+export function mayHeadGridColumns(row, table) {
+  const [{left, right}] = row.cells;
+  const {baseline, size} = row.lines.at(-1);
+  const isTitle = row.cells.length === 1 && (getFont(row) !== table.rows[0].font || Math.abs(left + right - table.left - table.right) < size);
+  return baseline < table.top && table.top - baseline < size && left > table.columns[0].right && !isTitle && mayBelongToGrid(row, table);
+}
+
+// Whether `row`, which has no borders, has a value and stands directly below `table`, as a further row does.
+export function mayContinueGrid(row, table) {
+  const {baseline, size} = row.lines[0];
+  const hasValue = row.cells.some(({left, fragments}) => left > table.columns[0].right && isValue(fragments[0]));
+  return baseline > table.bottom && baseline - table.bottom < MAX_GRID_ROW_DISTANCE * size && hasValue && mayBelongToGrid(row, table);
+}
+
+// Returns a block for each table and for each other row, with its `top`. Such a row's block has its `text`, and the row in `sourceLine`.
 // `context.table` is the last table before them, if any, and is updated.
 export function listBlocks(rows, fillIndex, context) {
   const groups = [];
@@ -273,7 +296,7 @@ export function listBlocks(rows, fillIndex, context) {
     if (!isTable) {
       const line = formatLine(tableRows[0]);
       const isUnclear = tableRows[0].cells.length === 1 && groups[index + 1]?.isTable && mayHeadColumns(tableRows[0], splitTables(groups[index + 1].rows)[0]);
-      return {...line, top, text: isUnclear ? `${line.text} ${COLUMNS_UNCLEAR}` : line.text};
+      return {...line, top, sourceLine: tableRows[0], text: isUnclear ? `${line.text} ${COLUMNS_UNCLEAR}` : line.text};
     }
     const table = {...continueTable(tableRows, fillIndex, context.table), top};
     if (table.sourceRows.length > 1) context.table = table;

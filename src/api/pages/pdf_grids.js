@@ -213,26 +213,15 @@ function readGrid(grid, chunks, grids, page) {
   if (innerChunks.length < 2) return null;
   const neighborGrids = grids.filter((other) => isNeighborTable(other, grid, chunks));
   const outerChunks = chunks.filter((chunk) => !chunk.isOverlay && ![grid, ...neighborGrids].some((box) => isInside(box, chunk)));
-  const outerCells = listOuterCells(grid, innerChunks, outerChunks);
+  const isBeyondNeighbor = (chunk) => neighborGrids.some((other) => other.left > grid.right && chunk.left > other.right && chunk.baseline > other.top && chunk.top < other.bottom);
+  const outerCells = listOuterCells(grid, innerChunks, outerChunks).filter((chunk) => !isBeyondNeighbor(chunk));
   if (!areRowNotes(outerCells, grid) || hasOuterHeader(grid, innerChunks, outerChunks, page)) return null;
   const fullGrid = outerCells.length > 0 ? appendNoteColumn(grid, outerCells) : grid;
   const tableChunks = [...innerChunks, ...outerCells];
   const table = buildGridTable(fullGrid, tableChunks, page);
   const {left, top, right, bottom} = fullGrid;
   // The table's next page may lack the notes, so `columns` omits them.
-  return table && {table: {...table, columns: table.columns.filter((column) => column.left < grid.right - MAX_BORDER_WIDTH), left, top, right, bottom, ys: grid.ys, order: innerChunks[0].order, lastOrder: innerChunks.findLast(({isOverlay}) => !isOverlay)?.order ?? 0}, chunks: new Set(tableChunks)};
-}
-
-// Returns one table with an empty column between `first` and `second`, as the page shows them, if their rows are painted
-// together and have the same borders. They may be one table or two. Returns null otherwise.
-function joinAlignedTables(first, second) {
-  const hasSameRows = first.rows.length === second.rows.length && first.ys.length === second.ys.length && first.ys.every(({min}, index) => Math.abs(min - second.ys[index].min) < MAX_RULE_GAP);
-  if (!hasSameRows || first.right > second.left || second.order < first.order || second.order > first.lastOrder) return null;
-  const rows = first.rows.map((row, index) => {
-    const other = second.rows[index];
-    return {...row, texts: [...row.texts, "", ...other.texts], colors: [...row.colors, {}, ...other.colors], widths: [...row.widths, undefined, ...other.widths], mark: row.mark ?? other.mark};
-  });
-  return {...first, right: second.right, columns: [...first.columns, {left: first.right, right: second.left}, ...second.columns], rows};
+  return table && {table: {...table, columns: table.columns.filter((column) => column.left < grid.right - MAX_BORDER_WIDTH), left, top, right, bottom, ys: grid.ys, order: innerChunks[0].order}, chunks: new Set(tableChunks)};
 }
 
 // Returns the `tables`, each also a box with an `order`, and the `chunks` outside them. A grid within another one's
@@ -247,11 +236,5 @@ export function extractGrids(chunks, rules, page) {
     tables.push(result.table);
     otherChunks = otherChunks.filter((chunk) => !result.chunks.has(chunk));
   }
-  const joinedTables = [];
-  for (const table of tables.sort((a, b) => a.order - b.order || 0)) {
-    const joinedTable = joinedTables.length > 0 && joinAlignedTables(joinedTables.at(-1), table);
-    if (joinedTable) joinedTables.pop();
-    joinedTables.push(joinedTable || table);
-  }
-  return {tables: joinedTables, chunks: otherChunks};
+  return {tables, chunks: otherChunks};
 }

@@ -3,7 +3,7 @@
 import {labelCells, labelColors} from "./document_colors.js";
 import {COLUMNS_UNCLEAR, ROWS_UNCLEAR, isHeader, isValue, removeNumbers} from "./document_text.js";
 import {createChunk, formatChunk, labelFootnotes, listChunks} from "./pdf_chunks.js";
-import {listBlocks} from "./pdf_columns.js";
+import {listBlocks, mayContinueGrid, mayHeadGridColumns} from "./pdf_columns.js";
 import {BoxIndex, getCenter, getHeight, overlapsHorizontally, transformBox, transformPoint, uniteBoxes} from "./pdf_geometry.js";
 import {extractGrids} from "./pdf_grids.js";
 import {GLYPH_HEIGHT} from "./pdf_interpreter.js";
@@ -64,6 +64,19 @@ function alignWithGrid(block, table) {
   Object.assign(row, {texts: indexes.map((index) => row.texts[index] ?? ""), colors: indexes.map((index) => row.colors[index])});
 }
 
+// Marks the rows of `block`, which has no grid, that adjoin the grid `above` or `below` and lack some of its columns.
+function markRowsBesideGrid(block, above, below) {
+  const [isBelowGrid, isAboveGrid] = [above, below].map((other) => other?.ys && other.rows.length > 0 && other.columns.length > 0);
+  if (block.sourceLine) {
+    const isUnclear = (isBelowGrid && mayContinueGrid(block.sourceLine, above)) || (isAboveGrid && mayHeadGridColumns(block.sourceLine, below));
+    if (isUnclear && !block.text.endsWith(COLUMNS_UNCLEAR)) block.text += ` ${COLUMNS_UNCLEAR}`;
+  }
+  if (!block.sourceRows) return;
+  const markShortRows = (rows, {columns}) => rows.filter(({texts}) => texts.length < columns.length).forEach((row) => (row.mark ??= COLUMNS_UNCLEAR));
+  if (isBelowGrid && mayContinueGrid(block.rows[0].sourceRow, above)) markShortRows(block.rows, above);
+  if (isAboveGrid && mayHeadGridColumns(block.rows.at(-1).sourceRow, below)) markShortRows(block.rows.slice(-1), below);
+}
+
 // Returns the blocks of one column of text from the top. A table with a grid, and a tall picture, share no line.
 function layOutFlow(flow, page, context) {
   const separateBlocks = flow.filter(({table, isTall}) => table || isTall);
@@ -71,6 +84,7 @@ function layOutFlow(flow, page, context) {
   const blocks = [...listBlocks(listRows(textBoxes.lines, page.ruleIndex), page.fillIndex, context), ...textBoxes.blocks];
   for (const chunk of separateBlocks) blocks.push(chunk.table ?? {top: chunk.top, text: formatChunk(chunk)});
   blocks.sort((a, b) => a.top - b.top).forEach((block, index) => alignWithGrid(block, blocks[index + 1]));
+  blocks.forEach((block, index) => markRowsBesideGrid(block, blocks[index - 1], blocks[index + 1]));
   return blocks;
 }
 
@@ -172,11 +186,26 @@ function joinSplitRow(row, previousRows) {
 }
 
 // Whether `row`, which has no values and starts a page, may as well continue the body of the table that has `rows`: it has the
-// format of that body, and the header has another. A table in one format may have no header to lose.
+// format of that body, and the header has another, or stands above values and has a capital letter that `row` lacks.
+// A table of text in one format may have no header to lose.
 function mayContinueBody(row, [header, ...body]) {
   const getFormat = ({font, colors}) => JSON.stringify([font, colors.at(-1)]);
   const hasBodyFormat = (other) => body.some((bodyRow) => getFormat(bodyRow) === getFormat(other));
-  return isHeader(header.texts) && !hasBodyFormat(header) && hasBodyFormat(row);
+  const hasValues = body.filter(({texts}) => !isHeader(texts)).length > body.length / 2;
+  const lacksCapital = row.texts.some((text, index) => /^[\p{Ll}\p{Pd}]/u.test(text) && /^\p{Lu}/u.test(header.texts[index] ?? ""));
+  return isHeader(header.texts) && ((hasValues && lacksCapital) || !hasBodyFormat(header)) && hasBodyFormat(row);
+}
+
+const hasSameColumns = (table, other) => table?.columns?.length === other.columns.length && table.columns.every((column, index) => overlapsHorizontally(column, other.columns[index]));
+
+// Marks each table of `blocks` that starts with values, and may continue one of the tables side by side that end with `previous`.
+function markContinuedNeighbors(blocks, previous, previousBlocks) {
+  const neighbors = previousBlocks.filter((block) => isTable(block) && block.top < previous.bottom && block.bottom > previous.top);
+  if (neighbors.length < 2) return;
+  for (const table of blocks.filter(isTable).slice(0, neighbors.length)) {
+    const isContinued = neighbors.some((other) => hasSameColumns(table, other) && isHeader(other.rows[0].texts));
+    if (isContinued && !isHeader(table.rows[0].texts)) table.rows[0].mark ??= COLUMNS_UNCLEAR;
+  }
 }
 
 // A table that continues from the previous page, with only a running head before it, gets its headings again, or a
@@ -185,7 +214,8 @@ export function repeatHeader(blocks, previousBlocks) {
   const previous = previousBlocks.slice(-3).findLast(({rows}) => rows?.length > 1);
   const runningTexts = new Set(previousBlocks.filter((block) => !isTable(block)).map(removeDigits));
   const table = blocks.find((block) => isTable(block) || !runningTexts.has(removeDigits(block)));
-  if (!previous || table?.columns?.length !== previous.columns.length || !table.columns.every((column, index) => overlapsHorizontally(column, previous.columns[index]))) return;
+  if (!previous) return;
+  if (!hasSameColumns(table, previous)) return markContinuedNeighbors(blocks, previous, previousBlocks);
   const isRepeatedHeader = (row, index) => String(row.texts) === String(previous.rows[index]?.texts);
   const firstIndex = table.rows.findIndex((row, index) => !isRepeatedHeader(row, index));
   const continuesTable = firstIndex >= 0 && joinSplitRow(table.rows[firstIndex], previous.rows);

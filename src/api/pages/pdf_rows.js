@@ -2,7 +2,7 @@
 // `cells` from the left, and `isUnclear`. A cell has `left`, `right` and its `fragments` from the top.
 
 import {findCommonColor, labelColors} from "./document_colors.js";
-import {isValue, markUnreadable} from "./document_text.js";
+import {isHeader, isValue, markUnreadable} from "./document_text.js";
 import {clusterHorizontally, getHeight, getWidth, overlapsHorizontally} from "./pdf_geometry.js";
 
 // These distances are in font sizes.
@@ -154,6 +154,13 @@ function continuesRow(above, below, part, rowDistance, ruleIndex) {
   return isAmbiguous ? "unclear" : "no";
 }
 
+// Whether `part` is one cell that is centered on all of `row`, which may be the header of the values in `next`.
+function mayBeCaption(part, row, next) {
+  const hasValues = ({cells}) => !isHeader(cells.map(({fragments}) => fragments[0].text));
+  const offset = (part.cells[0].left + part.cells[0].right - row.cells[0].left - row.cells.at(-1).right) / 2;
+  return part.cells.length === 1 && Math.abs(offset) < part.lines[0].size && Boolean(next) && hasValues(next) && !hasValues(row);
+}
+
 // `lines` are from the top. A line outside a table is a row with one cell.
 export function listRows(lines, ruleIndex) {
   const bands = listBands(lines);
@@ -173,7 +180,8 @@ export function listRows(lines, ruleIndex) {
     // Only a row within a table can start with a line of its own, because any text may precede a table.
     const isInTable = () => rows.slice(-4, -1).some(({cells}) => cells.length > 1);
     while (!continuesAbove && isInTable() && continuesRow(rows.at(-1), row, rows.at(-1), rowDistance, ruleIndex) === "yes") {
-      row = createRow([...rows.pop().lines, ...row.lines], row.isUnclear);
+      const part = rows.pop();
+      row = createRow([...part.lines, ...row.lines], row.isUnclear || mayBeCaption(part, row, next));
     }
     rows.push(row);
   });
