@@ -1,7 +1,5 @@
 #include "coordinator/models/model_changer.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "base/file.h"
 #include "base/temporary_directory.h"
 #include "coordinator/control/log/log_fixture.h"
@@ -14,8 +12,7 @@ namespace {
 class ModelChangerTest : public RequestLogTest {};
 
 // The control loop starts only after StartCurrentModel, so no heartbeat leaves during that call.
-// journal/bugs/key-derivation-stops-heartbeats.md
-TEST_F(ModelChangerTest, KnownIssueStartWithoutAWeightKeyFileDerivesTheKeysOnTheControlThread) {
+TEST_F(ModelChangerTest, SlowDerivationOfTheWeightKeysContinuesBesideTheControlLoop) {
   StartStation();
   const TemporaryDirectory directory;
   ASSERT_TRUE(WriteFileAtomically(directory.GetPath() / model::kModelFileName, {}).IsOk());
@@ -30,10 +27,16 @@ TEST_F(ModelChangerTest, KnownIssueStartWithoutAWeightKeyFileDerivesTheKeysOnThe
   ModelChanger changer({.library = {directory.GetPath(), directory.GetPath() / "data"},
                         .load_model = load_model,
                         .stop_engine = [] {},
-                        .set_model_confirmed = [](bool) {}},
+                        .set_model_confirmed = [](bool) {},
+                        .max_start_wait = std::chrono::milliseconds(1)},
                        loops_[0], disk, *transport, GetLog(0));
-  ASSERT_TRUE(changer.StartCurrentModel([](const Status&) {}).IsOk());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_derived_keys), "has_derived_keys");
+  Status start_error;
+  ASSERT_TRUE(changer.StartCurrentModel([&](const Status& error) { start_error = error; }).IsOk());
+  EXPECT_FALSE(has_derived_keys);
+  EXPECT_TRUE(changer.CanStartStillFail());
+  ASSERT_TRUE(RunUntil([&] { return !start_error.IsOk(); }));
+  EXPECT_TRUE(has_derived_keys);
+  EXPECT_EQ(start_error.GetMessage(), "the test has no engine");
 }
 
 }  // namespace
