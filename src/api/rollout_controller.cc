@@ -39,6 +39,26 @@ const char* GetDeviceConfigState(const station::StationDirectory& directory,
   return *digest == reports[name.id].board.config_digest ? "current" : "outdated";
 }
 
+// The operator's commands check a coordinator's certificate against its host. A coordinator that
+// cannot read the file fails to start, which rolls the update back.
+Status CheckNewHttpsCertificate(const admin::StationChange& change,
+                                const station::CoordinatorConfig& config) {
+  const auto get_path = [](const station::StationSpec& spec) -> std::string {
+    return spec.coordinator_options["https_certificate_file"].value_or("");
+  };
+  const std::string path = get_path(change.spec);
+  if (path.empty() || path == get_path(change.previous_spec) ||
+      config.id >= change.spec.coordinators.size())
+    return {};
+  const std::string& host = change.spec.coordinators[config.id].host;
+  const auto certificate = station::ReadCertificate(config.directory / path);
+  if (!certificate.IsOk() || station::ListsHost(**certificate, host)) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "https_certificate_file = {} of coordinator {} does not list its host {}, so "
+                   "the operator's commands would refuse it",
+                   FormatJson(path), config.id, host);
+}
+
 // The station keeps trying a stalled board after the rollout, but no command waits for that.
 std::string DescribeAwaited(const station::SpecRecord& record, const admin::RolloutView& view,
                             bool is_stored) {
@@ -300,6 +320,7 @@ Result<station::SpecRecord> RolloutController::PlanChange(const station::SpecRec
   }
   change.boards = ListMemberBoards(change.spec);
   CODEDLM_RETURN_IF_ERROR(admin::CheckStationChange(change));
+  CODEDLM_RETURN_IF_ERROR(CheckNewHttpsCertificate(change, options_.config));
   if (content.station_toml != parent.content.station_toml) {
     CODEDLM_ASSIGN_OR_RETURN(const std::string config,
                              station::StationDirectory(options_.config.directory)

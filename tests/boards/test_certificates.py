@@ -9,7 +9,7 @@ import time
 from contextlib import suppress
 
 import pytest
-from board_network import COORDINATOR_HOSTS, SMALL_CODE, STATION, requires_root
+from board_network import COORDINATOR_HOSTS, SMALL_CODE, STATION, UPDATE, requires_root
 from playwright.sync_api import expect
 
 from clock_offset import make_clock_launcher
@@ -260,6 +260,36 @@ def test_a_browser_that_trusts_the_root_approves_a_board_with_one_click(network,
         expect(page.locator("#admission")).to_have_text(f"Board {spare.serial} is now device-2.")
     network.wait_for_states()
     network.check_answer()
+
+
+def update_with_own_certificate(network, monkeypatch, name):
+    certificate_file, key_file = (network.directory / file for file in ("own.pem", "own.key"))
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate_file))
+    network.add_option("coordinator", f'https_certificate_file = "{certificate_file}"')
+    network.add_option("coordinator", f'https_key_file = "{key_file}"')
+    run_command(
+        *("openssl", "req", "-x509", "-newkey", "rsa:2048", "-noenc", "-subj", "/CN=north"),
+        *("-addext", f"subjectAltName={name}", "-keyout", key_file, "-out", certificate_file),
+    )
+    network.run_on_station(*UPDATE, "--all-at-once", "--timeout-seconds", 30)
+
+
+@requires_root
+def test_update_refuses_a_certificate_that_lacks_the_host(network, monkeypatch):
+    network.set_up_minimal_station(1)
+    with pytest.raises(LoadToolError, match=r"no board was changed.*does not list its host"):
+        update_with_own_certificate(network, monkeypatch, "DNS:north.farm.example")
+
+
+@requires_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the calls' errors are discarded")
+def test_update_names_a_certificate_that_it_does_not_trust(network, monkeypatch):
+    network.set_up_minimal_station(1)
+    update_with_own_certificate(network, monkeypatch, f"IP:{COORDINATOR_HOSTS[0]}")
+    monkeypatch.delenv("SSL_CERT_FILE")
+    with pytest.raises(LoadToolError) as error:
+        network.run_on_station(*UPDATE)
+    assert "certificate verif" in str(error.value)
 
 
 def renew_with_clock_offset(network, offset_days):

@@ -62,3 +62,10 @@ def test_spares_take_over_a_device_and_only_a_secured_one_a_coordinator(network)
         ("exclusion", "device-1"),
         ("takeover", "device-1"),
     ]
+
+
+@pytest.mark.xfail(strict=True, reason="only a running agent removes it", raises=AssertionError)
+def test_stopped_agent_releases_the_address_of_its_coordinator(network):
+    [board] = network.set_up_minimal_station(1)
+    board.switch_off()
+    assert board.list_addresses() == {board.address}
