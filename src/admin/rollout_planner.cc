@@ -396,7 +396,7 @@ bool MayInstallFiles(const station::RolloutState& rollout, const RolloutBoard& b
                      const Json& status, bool is_station_drained) {
   return board.is_outdated && board.rejection_reason.empty() && board.IsReleased(rollout) &&
          ((rollout.is_all_at_once && is_station_drained) ||
-          FindBoardObstacle(status, board).empty());
+          (!FindBriefSilenceSeconds(status, board) && FindBoardObstacle(status, board).empty()));
 }
 
 }  // namespace codedlm::admin

@@ -183,6 +183,22 @@ TEST(RolloutPlannerTest, BrieflySilentCoordinatorIsNotRestarted) {
               ::testing::ElementsAre("coordinator-0"));
 }
 
+TEST(RolloutPlannerTest, ReleasedCoordinatorGetsNoFilesWhileItIsBrieflySilent) {
+  ModelStation station;
+  station.WriteSpec("second", false);
+  station.record.rollout.released_boards.insert("coordinator-0");
+  RolloutView view = station.MakeView(1);
+  view.status["coordinators"][2]["state"] = "unavailable";
+  const auto may_install_files = [&] {
+    return MayInstallFiles(station.record.rollout, view.boards[0], view.status, false);
+  };
+  ASSERT_FALSE(may_install_files()) << "the store needs coordinator 0";
+  view.status["coordinators"][0].update({{"state", "unavailable"}, {"last_contact_seconds", 1.2}});
+  EXPECT_FALSE(may_install_files());
+  view.status["coordinators"][0]["last_contact_seconds"] = 20;
+  EXPECT_TRUE(may_install_files());
+}
+
 TEST(RolloutPlannerTest, StationWithoutASpareDeviceKeepsItsDevicesAndRollsBackAtTheTimeout) {
   ModelStation station;
   station.boards.back().is_on = false;
