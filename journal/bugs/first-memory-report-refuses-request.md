@@ -8,4 +8,5 @@
 - **Not chosen.** Delaying acknowledgements until every device has reported would refuse requests whenever a device is down, and a small board can also arrive later.
 - **What remains.** If more than (n - k) / 2 boards report less than a third of the configured cache memory, a request that exceeds all of it is refused. The devices cannot hold it.
 - **Measured.** One device of 11 came back with half its cache memory while five such requests ran or waited. 0.5.0 refused all five. All now complete, and equal the reference.
+- **Cost.** One more field in each heartbeat. A request between the two limits delays the other requests of its owner.
 - **Test.** `QueueingTest.AcknowledgedRequestsRunAfterSmallBoardsFirstReportTheirMemory`.

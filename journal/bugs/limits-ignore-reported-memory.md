@@ -9,5 +9,6 @@
 - **Found on the way.** A device that alternated its reported memory could cause a re-encoding at each change. A change now restarts its hour of presence.
 - **Wrong guess.** This was left open because the check seemed to run on the API's worker threads. It runs on the control loop.
 - **Fixed later.** A request that was acknowledged before a small board had first reported was [still refused](first-memory-report-refuses-request.md).
+- **Cost.** A station with a small board accepts shorter requests, also while that board is off.
 - **Tests.** `test_unlimited_max_tokens_shrink_to_the_memory_that_the_devices_report`, `QueueingTest.CapacityStaysLowWhileSmallBoardsReboot`, `RemediationPlannerTest.MarginOnSmallerBoardsDoesNotShortenTheLongestRequest` and `DeviceThatChangesItsReportedMemoryRaisesKOnlyAfterAnHour`.
   The tester's scripts now have no refusal, and the second ends at k = 5 instead of 4.

@@ -7,4 +7,5 @@
 - **Not chosen.** Pacing the bursts would delay the writes that a full write-back buffer waits for, also on gigabit links.
 - **Measured.** One run each, on five shared cores: 11 demotions fell to 0, the moves from 12 to 1, the largest token gap from 4.5 to 0.9 s, and the duration from 177 to 144 s.
 - **What remains.** That one move came with the first pass of a prompt. Its six blocks take about 4 s, which probably exceeded the 3 s after which devices count as unavailable.
+- **Cost.** A delay that is shorter than the burst's configured time goes unnoticed.
 - **Tests.** `EngineShareBurstTest.OwnSharesOnAHealthyLinkAreNoLag` and `SharesOnALinkBelowItsConfiguredRateAreLag`.
