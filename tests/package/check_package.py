@@ -159,6 +159,20 @@ def test_previous_release_is_upgraded_recovered_and_renumbered(network, ssh_comm
     network.check_answer()
 
 
+def restart_with_read_only_temporary_directories(board, station):
+    def has_unavailable_device():
+        statuses = station.fetch_statuses()
+        return any(node["state"] != "ready" for status in statuses for node in status["devices"])
+
+    board.run_script("systemctl stop codedlm-board")
+    wait_until(has_unavailable_device, "the board's device is unavailable")
+    board.run_script(
+        "for path in /tmp /var/tmp; do mount -t tmpfs -o ro tmpfs $path; done\n"
+        "systemctl start codedlm-board"
+    )
+    wait_for_ready_nodes(station)
+
+
 @pytest.mark.parametrize("release", RELEASES)
 def test_blank_boards_answer_and_change_their_model(network, ssh_command, release):
     boards = set_up_station(network, ssh_command, release, PACKAGE)
@@ -167,6 +181,7 @@ def test_blank_boards_answer_and_change_their_model(network, ssh_command, releas
     boards[-1].run_script("test ! -e /usr/bin/codedlm-faulty-device")
     boards[-1].install_package(FAULTY_DEVICE_PACKAGE)
     boards[-1].run_script("codedlm-faulty-device --help")
+    restart_with_read_only_temporary_directories(boards[-1], connect_station(network))
 
 
 def test_manual_hosts_are_upgraded_by_a_stop_and_a_start(network, ssh_command):
