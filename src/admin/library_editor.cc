@@ -11,6 +11,7 @@
 #include "base/temporary_directory.h"
 #include "client/station_client.h"
 #include "client/terminal_text.h"
+#include "net/http/http_server.h"
 #include "station/certificates.h"
 #include "store/key_value_store.h"
 
@@ -231,6 +232,12 @@ Status LibraryEditor::SynchronizeLibrary() {
   return {};
 }
 
+Status LibraryEditor::SynchronizeStation(const std::string& station_name) {
+  const std::vector<LibraryCopy> copies = FetchCopies();
+  CODEDLM_RETURN_IF_ERROR(CheckLibraryConflict(copies));
+  return ExchangeWithStations(copies, /*waits_for_index=*/false)[station_name];
+}
+
 std::map<std::string, Status> LibraryEditor::ExchangeWithStations(
     const std::vector<LibraryCopy>& copies, bool waits_for_index) {
   std::map<std::string, StationCopies> copies_by_station;
@@ -246,6 +253,21 @@ std::map<std::string, Status> LibraryEditor::ExchangeWithStations(
   std::map<std::string, Status> outcomes;
   for (auto& [name, call] : calls) outcomes[name] = call.get();
   return outcomes;
+}
+
+Status RestoreStationLibrary(const station::StationDirectory& station) {
+  const auto directory = station::CooperativeDirectory::FindForStation(station);
+  std::error_code error;
+  if (!directory || !std::filesystem::exists(directory->GetPath() / "library/manifest", error))
+    return {};
+  net::RaiseOpenFileLimit();
+  Result<station::CooperativeRegistry> cooperative = station::CooperativeRegistry::Open(*directory);
+  const Status status =
+      cooperative.IsOk()
+          ? LibraryEditor(*cooperative).SynchronizeStation(station.GetPath().filename())
+          : cooperative.GetStatus();
+  return status.AddContext(
+      "the station may serve replaced or removed documents until you run `codedlm library sync`");
 }
 
 }  // namespace codedlm::admin

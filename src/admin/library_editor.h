@@ -28,6 +28,8 @@ class LibraryEditor {
   // Exchanges the library with the coordinators of each station, and prints the result. Fails if no
   // station has the revision afterwards, although the cooperative has one.
   Status SynchronizeLibrary();
+  // Exchanges the library with each station, and fails unless `station_name` has it afterwards.
+  Status SynchronizeStation(const std::string& station_name);
   // Signs a revision that has the documents of the copy with `revision_id`, a result of
   // FormatRevisionId, and that replaces every reachable copy.
   Status KeepRevision(const std::string& revision_id);
@@ -45,5 +47,9 @@ class LibraryEditor {
   station::CooperativeRegistry& cooperative_;
   library::LibraryStore store_;
 };
+
+// For a station that continues from older or blank disks. Gives it the library of its cooperative's
+// directory, if there is one. An error names the command that repeats this.
+Status RestoreStationLibrary(const station::StationDirectory& station);
 
 }  // namespace codedlm::admin

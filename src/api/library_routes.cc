@@ -83,6 +83,15 @@ Status StartSearch(ApiContext& context, const RouteCall& call) {
   return {};
 }
 
+// The devices witness only the store. After this write, they reveal a disk that is from before the
+// library's revision. The exchange also works without the store, so it does not wait.
+void RecordLibraryExchange(coordinator::RequestLog& log) {
+  if (!log.CheckStoreAccess().IsOk()) return;
+  const auto plan = [](const auto&, auto&) { return std::optional(Status()); };
+  log.CommitCommand({.resource = "library"}, {.subject = "library", .plan = plan},
+                    [](const Status&) {});
+}
+
 Status StartExchange(ApiContext& context, const RouteCall& call) {
   if (context.options.library == nullptr)
     return MakeError(StatusCode::kConflict, "this station is not in a cooperative");
@@ -93,8 +102,12 @@ Status StartExchange(ApiContext& context, const RouteCall& call) {
   proto::LibraryMessage message;
   if (!bytes || !message.ParseFromString(*bytes))
     return MakeParameterError("message", "a LibraryMessage in base64", text);
+  const std::string version = message.version();
   context.options.library->ExchangeMessage(
-      std::move(message), [responder = call.responder](const Result<proto::LibraryMessage>& reply) {
+      std::move(message), [&log = context.log, version,
+                           responder = call.responder](const Result<proto::LibraryMessage>& reply) {
+        if (reply.IsOk() && !version.empty() && reply->version() == version)
+          RecordLibraryExchange(log);
         responder->SendResponse(
             reply.IsOk() ? MakeJsonResponse({{"message", EncodeBase64(reply->SerializeAsString())}})
                          : MakeErrorResponse(reply.GetStatus()));

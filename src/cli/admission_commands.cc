@@ -5,6 +5,7 @@
 
 #include "admin/board_history.h"
 #include "admin/drain.h"
+#include "admin/library_editor.h"
 #include "admin/progress_wait.h"
 #include "admin/spec_client.h"
 #include "base/file.h"
@@ -330,7 +331,10 @@ Status ApproveWithoutStore(client::StationClient& client, const ApprovalArgument
   CODEDLM_RETURN_IF_ERROR(installer.InstallPlan(
       {{board.serial, board.address, board.key_fingerprint, generation}}, {name}));
   fmt::print("The board is now {}, generation {}.\n", station::FormatNodeName(name), generation);
-  return WaitForRecovery(client, installer, node);
+  CODEDLM_RETURN_IF_ERROR(WaitForRecovery(client, installer, node));
+  // While the store still waits for a voter, its approval repeats the exchange.
+  const Status library_status = admin::RestoreStationLibrary(station);
+  return client.FetchJsonOnce({.path = "/v1/boards"}).IsOk() ? library_status : Status();
 }
 
 void DefineBoardName(CLI::App& command, std::string& board_name) {

@@ -1,6 +1,7 @@
 #include <set>
 #include <thread>
 
+#include "admin/library_editor.h"
 #include "admin/spec_client.h"
 #include "cli/client_command.h"
 
@@ -99,6 +100,10 @@ Result<Json> SendAcceptance(client::StationClient& client, const std::filesystem
 Status AcceptStoreLoss(client::StationClient& client, const std::filesystem::path& directory) {
   // The store may continue with another key than the directory has.
   if (!directory.empty()) client.SignCalls(station::StationDirectory(directory));
+  // Searches are served as soon as the store runs.
+  Status library_status = directory.empty()
+                              ? Status()
+                              : admin::RestoreStationLibrary(station::StationDirectory(directory));
   Result<Json> result = SendAcceptance(client, directory);
   // The loss changes when a further device answers.
   for (int count = 1;
@@ -110,13 +115,20 @@ Status AcceptStoreLoss(client::StationClient& client, const std::filesystem::pat
   // Revoked keys can work before the wait ends, and a repeated command finds no loss.
   fmt::print(
       "Accepted: {}.\n"
-      "Once the store runs, check 'codedlm key list' and 'codedlm evidence list': revoke each "
+      "Once the store runs, run 'codedlm station update', which repeats a lost change of the "
+      "configuration. Until then, coordinators of version 0.5.0 accept an administrator's key "
+      "whose replacement was lost.\n"
+      "Then check 'codedlm key list' and 'codedlm evidence list': revoke each "
       "key again whose revocation was lost, and replace each board whose exclusion was lost.\n"
       "In a cooperative, run 'codedlm cooperative sync', which restores the revocations of member "
-      "keys.\n",
+      "keys.\n"
+      "If the disks are from before a change of the model, run 'codedlm model install' again.\n",
       reply.at("accepted_loss").get<std::string>());
   std::fflush(stdout);
-  return WaitForStore(client);
+  const Status store_status = WaitForStore(client);
+  if (store_status.IsOk()) return library_status;
+  return library_status.IsOk() ? store_status
+                               : store_status.AddContext(library_status.GetMessage());
 }
 
 CommandRegistration::Action DefineStoreAcceptLoss(CLI::App& command) {

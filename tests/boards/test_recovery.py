@@ -14,6 +14,7 @@ from board_network import (
     requires_root,
 )
 
+from library_support import list_pages
 from load_tool.api_client import CONNECTION_ERRORS
 from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
@@ -280,3 +281,22 @@ def test_enrolled_code_that_the_station_lacks_gives_no_coordinator_its_files(net
         "device_count = 1"
         in (network.directory / STATION / "coordinator-0/coordinator.toml").read_text()
     )
+
+
+def test_recovery_gives_the_station_the_current_library(network):
+    coordinators = network.set_up_minimal_station(3)
+    coordinators[0].cut_power()
+    for board in coordinators[1:]:
+        board.break_down()
+    (network.directory / "rust.txt").write_text("Against rust, spray 2.5 kg/ha.")
+    with pytest.raises(LoadToolError, match="no station has it"):
+        network.run_codedlm("library", "add", "rust.txt", "--cooperative", "cooperative")
+    coordinators[0].switch_on()
+    for index in (1, 2):
+        network.add_board(f"spare-{index}").switch_on()
+        network.run_on_station(
+            "board", "approve", f"spare-{index}", "--coordinator", index, "--yes"
+        )
+    client = network.connect_client()
+    wait_until(lambda: list_pages(client, "rust") is not None, "the library is served")
+    assert [name for name, _ in list_pages(client, "rust")] == ["rust.txt"]

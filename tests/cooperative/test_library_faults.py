@@ -2,8 +2,10 @@
 
 import re
 import shutil
+import signal
 import subprocess
 from contextlib import ExitStack
+from functools import partial
 
 import pytest
 
@@ -11,8 +13,9 @@ from boards.board_network import requires_root
 from cooperative_support import cut_power, restore_power, run_cooperative_command, start_cooperative
 from health_support import SMALL_STATION
 from library_support import list_pages, run_library_command
-from load_tool.processes import wait_until
+from load_tool.processes import find_children, wait_until
 from load_tool.station import get_binary_path, run_command, start_station
+from store_support import read_highest_record, wait_for_loss_report
 
 
 def add_document(directory, name):
@@ -124,6 +127,58 @@ def test_upload_survives_a_new_disk_and_a_power_cut(tiny_model, tmp_path, is_upl
             "every coordinator has the manual",
         )
         wait_for_documents(station.replicas, [])
+
+
+def test_old_disks_serve_no_removed_document(tiny_model, tmp_path):
+    directory = tmp_path / "cooperative"
+    run_command(get_binary_path(), "cooperative", "init", "--directory", directory)
+    with start_station(tiny_model, directory / "stations/north", SMALL_STATION) as station:
+        run_cooperative_command(directory, "cooperative", "sync")
+        for name in ("kept.txt", "withdrawn.txt"):
+            assert add_document(directory, name).returncode == 0
+        wait_for_documents(station.replicas, ["kept.txt", "withdrawn.txt"])
+        for node in station.coordinators:
+            station.copy_disk(node, tmp_path / node.name)
+        former_revision = station.replicas[0].fetch_json("/v1/revision")["revision"]
+        assert run_library_command(directory, "remove", "withdrawn.txt").returncode == 0
+        # No other write follows, so only the removal's own can reveal the old disks.
+        wait_until(
+            lambda: all(read_highest_record(node) > former_revision for node in station.devices),
+            "the devices have witnessed the removal",
+            timeout_s=60,
+        )
+        station.kill_nodes(station.coordinators, with_store_members=True)
+        for node in station.coordinators:
+            station.replace_disk(node, tmp_path / node.name)
+            station.start_node(node)
+        wait_for_loss_report(station)
+        assert list_documents(station.replicas[0]) is None
+        run_command(get_binary_path(), "store", "accept-loss", "--directory", station.directory)
+        for replica in station.replicas:
+            assert wait_until(partial(list_documents, replica), "it serves") == ["kept.txt"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only store writes are witnessed")
+def test_change_without_the_store_outlasts_an_old_disk(tiny_model, tmp_path):
+    directory = tmp_path / "cooperative"
+    run_command(get_binary_path(), "cooperative", "init", "--directory", directory)
+    with start_station(tiny_model, directory / "stations/north", SMALL_STATION) as station:
+        run_cooperative_command(directory, "cooperative", "sync")
+        for name in ("kept.txt", "withdrawn.txt"):
+            add_document(directory, name).check_returncode()
+        wait_for_documents(station.replicas, ["kept.txt", "withdrawn.txt"])
+        first, second, third = station.coordinators
+        station.kill_nodes([first], with_store_members=True)
+        # With two voters left, this ends the quorum.
+        for member in find_children([third.process]):
+            member.send_signal(signal.SIGSTOP)
+        station.copy_disk(second, tmp_path / "card")
+        run_library_command(directory, "remove", "withdrawn.txt").check_returncode()
+        station.kill_nodes([second, third], with_store_members=True)
+        station.replace_disk(second, tmp_path / "card")
+        for node in (first, second):
+            station.start_node(node)
+        assert wait_until(partial(list_documents, station.replicas[0]), "it serves") == ["kept.txt"]
 
 
 @requires_root

@@ -54,6 +54,7 @@ def test_command_ends_once_no_coordinator_can_recover(final_state):
         finally:
             server.shutdown()
     assert "The store runs again" in result.stdout, result.stderr
+    assert result.stdout.index("codedlm station update") < result.stdout.index("cooperative sync")
     assert result.stdout.index("codedlm cooperative sync") < result.stdout.index("runs again")
     assert result.stderr.count("coordinator 2: copying") == 1
     assert ("coordinator 2: it cannot write" in result.stdout) == (final_state == "recovering")

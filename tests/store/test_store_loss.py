@@ -10,6 +10,7 @@ from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
 from load_tool.station import get_binary_path, run_command
 from station_checks import make_requests, run_checked_workload
+from store_support import read_highest_record, wait_for_loss_report
 
 
 def run_client_command(station, *arguments):
@@ -21,20 +22,6 @@ def read_marker(coordinator):
     content = (coordinator.data_directory / "store/etcd/marker").read_bytes()
     varint = re.match(rb"codedlm marker 2\x08([\x80-\xff]*[\x00-\x7f])", content)[1]
     return sum((byte & 0x7F) << 7 * index for index, byte in enumerate(varint))
-
-
-def read_highest_record(device):
-    path = device.data_directory / "witness"
-    records = re.findall(rb"(?s)witness1(.{8})", path.read_bytes()) if path.exists() else []
-    return max((int.from_bytes(record, "little") for record in records), default=0)
-
-
-def wait_for_loss_report(station):
-    def is_loss_reported():
-        reasons = [status["pause_reason"] for status in station.fetch_statuses()]
-        return len(reasons) == 3 and all("store accept-loss" in str(text) for text in reasons)
-
-    wait_until(is_loss_reported, "every coordinator reports the loss")
 
 
 def test_restored_backup_serves_nothing_until_the_loss_is_accepted(launch_station, tmp_path):
