@@ -8,6 +8,7 @@
 #include "cooperative/member_key.h"
 #include "coordinator/registry/registry_replica.h"
 #include "net/http/path_pattern.h"
+#include "station/operator_token.h"
 
 namespace codedlm::api {
 namespace {
@@ -113,10 +114,14 @@ void ApiHandler::CheckHeaders(const net::HttpRequest& request, bool has_body,
   // Another replica may have created, replaced or revoked the key a moment ago.
   context_.log.SynchronizeMirror(
       guard_.WrapCallback([this, request, has_body, on_checked](Status status) {
-        if (status.IsOk()) status = CheckStoreWitnesses(request);
+        const bool has_store = status.IsOk();
+        if (has_store) status = CheckStoreWitnesses(request);
         std::optional<net::HttpResponse> refusal = FindRefusal(request, has_body, status);
-        if (!refusal && !status.IsOk() && !WorksWithoutStore(request))
+        if (!refusal && !status.IsOk() && !WorksWithoutStore(request)) {
           refusal = MakeErrorResponse(status);
+          if (has_store && FindUser(request) == kAdministratorUser)
+            refusal->headers["www-authenticate"] = station::kOperatorChallenge;
+        }
         on_checked(std::move(refusal));
       }));
 }
@@ -162,8 +167,10 @@ bool ApiHandler::WorksWithoutStore(const net::HttpRequest& request) const {
 Status ApiHandler::CheckStoreWitnesses(const net::HttpRequest& request) const {
   const station::CoordinatorConfig& config = context_.options.config;
   const auto& check_witnesses = context_.options.check_store_witnesses;
+  // A restored backup may have a replaced administrator's key, but the station's CA never changes.
   if (check_witnesses(config.data_shard_count + config.max_faulty_count, 0).IsOk() ||
-      FindUser(request) == kAdministratorUser) {
+      (GetBearerToken(request).starts_with(station::kOperatorTokenPrefix) &&
+       FindUser(request) == kAdministratorUser)) {
     return {};
   }
   return CheckStoreConfirmation(context_.options, context_.log.GetStationStatus());

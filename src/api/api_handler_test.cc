@@ -406,7 +406,7 @@ TEST_F(ApiHandlerTest, UnknownKeyIsNotCalledInvalidWhileTheStoreIsUnreachable) {
   EXPECT_EQ(SendRequest({.path = "/healthz"}).status, 503);
 }
 
-TEST_F(ApiHandlerTest, StoreThatNoDevicesHaveConfirmedServesOnlyTheAdministrator) {
+TEST_F(ApiHandlerTest, StoreThatNoDevicesHaveConfirmedServesOnlyAnOperatorToken) {
   ON_CALL(log_, FindApiKey).WillByDefault(Return(coordinator::ApiKeyRecord{.user = "u"}));
   witness_status_ = {StatusCode::kUnavailable, "no devices"};
   EXPECT_CALL(log_, SubmitRequest).Times(0);
@@ -414,7 +414,14 @@ TEST_F(ApiHandlerTest, StoreThatNoDevicesHaveConfirmedServesOnlyTheAdministrator
   EXPECT_EQ(SendRequest({"POST", "/v1/completions", {}, R"({"prompt":"a"})"}, key).status, 503);
   EXPECT_THAT(SendRequest({.path = "/v1/requests"}, key).body, HasSubstr("no devices"));
   EXPECT_EQ(SendRequest({.path = "/v1/models"}, key).status, 200);
-  EXPECT_EQ(SendRequest({.path = "/v1/keys"}).status, 200);
+  // The administrator's key may have been replaced since the backup.
+  EXPECT_EQ(SendRequest({"POST", "/v1/completions", {}, R"({"prompt":"a"})"}).status, 503);
+  for (const char* path : {"/v1/requests", "/v1/files", "/v1/batches", "/v1/keys"})
+    EXPECT_THAT(SendRequest({.path = path}).body, HasSubstr("no devices")) << path;
+  const std::string token = "cdlm-operator-00";
+  EXPECT_EQ(SendRequest({.path = "/v1/requests"}, token).status, 503);
+  administrator_key_ = token;
+  EXPECT_EQ(SendRequest({.path = "/v1/keys"}, token).status, 200);
   // The restored content may lack the key.
   ON_CALL(log_, FindApiKey).WillByDefault(Return(std::nullopt));
   EXPECT_EQ(SendRequest({.path = "/v1/requests"}, key).status, 503);

@@ -158,12 +158,12 @@ void StationClient::SignCalls(const station::StationDirectory& directory) {
   signs_with_store_ = true;
 }
 
-Result<std::string> StationClient::SignToken(const net::ServerUrl& url) const {
+Result<std::string> StationClient::SignToken(const net::ServerUrl& url, bool is_challenged) const {
   CODEDLM_ASSIGN_OR_RETURN(auto call, StartRawCall(url, {.path = station::kSpecRevisionPath}));
   CODEDLM_RETURN_IF_ERROR(ReadErrorResponse(*call, url));
   CODEDLM_ASSIGN_OR_RETURN(const std::string body, call->ReadBody(kMaxJsonBytes));
   CODEDLM_ASSIGN_OR_RETURN(const Json reply, ParseJsonObject(body));
-  if (!signs_with_store_ && GetMember(reply, "has_store") != false) {
+  if (!is_challenged && !signs_with_store_ && GetMember(reply, "has_store") != false) {
     return MakeError(StatusCode::kPermissionDenied, "the coordinator has the present key");
   }
   CODEDLM_ASSIGN_OR_RETURN(
@@ -221,13 +221,17 @@ Result<std::unique_ptr<net::HttpCall>> StationClient::StartCall(const net::Serve
                                                                 net::HttpRequest request) const {
   request = AuthorizeRequest(std::move(request));
   Status refusal;
+  bool is_challenged = false;
   if (!api_key_.empty()) {
     CODEDLM_ASSIGN_OR_RETURN(auto call, StartRawCall(url, request));
     refusal = ReadErrorResponse(*call, url);
     if (refusal.IsOk()) return call;
-    if (call->GetResponse().status != 401 || signing_directory_.empty()) return refusal;
+    const auto& response = call->GetResponse();
+    is_challenged =
+        net::GetHeader(response.headers, "www-authenticate") == station::kOperatorChallenge;
+    if ((response.status != 401 && !is_challenged) || signing_directory_.empty()) return refusal;
   }
-  const Result<std::string> token = SignToken(url);
+  const Result<std::string> token = SignToken(url, is_challenged);
   if (!token.IsOk()) return refusal.IsOk() ? token.GetStatus() : refusal;
   request.headers["authorization"] = "Bearer " + *token;
   CODEDLM_ASSIGN_OR_RETURN(auto call, StartRawCall(url, request));

@@ -40,7 +40,8 @@ class StationClient {
 
   // If a coordinator refuses the API key, StartCall sends an operator token from `directory`.
   // Without this call, a client with a station's directory and no explicit key does that only if
-  // the coordinator lacks the store, and so may have missed a change of the key.
+  // the coordinator lacks the store, and so may have missed a change of the key, or asks for a
+  // token.
   void SignCalls(const station::StationDirectory& directory);
 
   // Calls the current coordinator. Returns only a successful response.
@@ -91,7 +92,7 @@ class StationClient {
  private:
   StationClient() = default;
   Status ReadStationDirectory(const std::filesystem::path& directory);
-  Result<std::string> SignToken(const net::ServerUrl& url) const;
+  Result<std::string> SignToken(const net::ServerUrl& url, bool is_challenged) const;
   Status DiscoverThroughSavedUrls(const Status& first_url_error);
   Status SetDiscoveredUrls(const Json& status);  // Of GET /v1/status. Keeps the first URL.
   void UpdatePeers(const Result<Json>& body);    // Of GET /v1/peers.

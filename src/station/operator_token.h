@@ -9,6 +9,8 @@
 namespace codedlm::station {
 
 inline constexpr std::string_view kOperatorTokenPrefix = "cdlm-operator-";
+// The WWW-Authenticate value of a refusal that an operator token would not get.
+inline constexpr const char* kOperatorChallenge = "Bearer realm=\"operator\"";
 // The public route that returns the revision to sign.
 inline constexpr const char* kSpecRevisionPath = "/spec-revision";
 

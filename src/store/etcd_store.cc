@@ -213,8 +213,8 @@ class SupervisedEtcdStore final : public EtcdStore {
       return {};
     }
     return MakeError(StatusCode::kUnavailable,
-                     "the station serves only its administrator until the devices have confirmed "
-                     "that its store is current; {} of the required {} have answered",
+                     "the station serves only commands with its --directory until the devices have "
+                     "confirmed that its store is current; {} of the required {} have answered",
                      count, required_count);
   }
 

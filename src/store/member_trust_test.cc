@@ -227,6 +227,15 @@ TEST_F(MemberTrustTest, KnownIssueLowerKConfirmsARestoredBackupButExcludedLiarsD
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(GetStore(0).CheckWitnesses(3, 0).IsOk()), "CheckWitnesses");
 }
 
+TEST_F(MemberTrustTest, KnownIssueRestoredBackupHidesAWriteThatNoDeviceHasLearned) {
+  RestoreBackup();
+  device_records_.clear();
+  StartAll();
+  ASSERT_TRUE(WaitForAccess(0));
+  const Contents contents = ReadContents(GetStore(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(contents.contains("new")), "new");
+}
+
 TEST_F(MemberTrustTest, StartWithoutDevicesIsConfirmedByThoseThatTheStationComputesWith) {
   StartCluster(3);
   WaitForAllMarkers();

@@ -250,8 +250,23 @@ class BoardNetwork:
         url = f"https://{self.coordinator_hosts[coordinator_id]}:8443"
         return Station([url], key, self.directory / ca_file).replicas[0]
 
+    def sign_operator_token(self):
+        revision = self.connect_client().fetch_json("/spec-revision")["revision"]
+        key_file = self.directory / STATION / "authority/coordinator-ca-key.pem"
+        signature = subprocess.check_output(
+            ["openssl", "dgst", "-sha256", "-sign", key_file],
+            input=f"codedlm operator token\n{revision}".encode(),
+        )
+        return f"cdlm-operator-{signature.hex()}"
+
     def fetch_boards(self):
-        return self.connect_client().fetch_json("/v1/boards")
+        """As a command does, it signs the call if no devices have confirmed the store."""
+        try:
+            return self.connect_client().fetch_json("/v1/boards")
+        except HttpStatusError as error:
+            if "until the devices have confirmed" not in str(error):
+                raise
+        return self.connect_client(key=self.sign_operator_token()).fetch_json("/v1/boards")
 
     def wait_for_pending(self, *serials):
         def fetch_matching_list():
@@ -269,7 +284,11 @@ class BoardNetwork:
         def fetch_exceptions():
             replica = client or self.connect_client()
             try:
-                replica.fetch_json("/v1/boards")  # This fails without the store.
+                # These fail without the store, and the key also until devices have confirmed it.
+                if client is None and (exceptions or {}).get("device-0") == "unavailable":
+                    self.fetch_boards()
+                else:
+                    replica.fetch_json("/v1/boards")
                 status = replica.fetch_json("/v1/status")
             except CONNECTION_ERRORS:
                 return None

@@ -93,16 +93,6 @@ def test_copy_of_the_spec_is_saved_once_the_disk_allows_it(network):
     wait_until(lambda: digest in copy.read_text(), "the copy has the new key")
 
 
-def sign_operator_token(network):
-    revision = network.connect_client().fetch_json("/spec-revision")["revision"]
-    key_file = network.directory / STATION / "authority/coordinator-ca-key.pem"
-    signature = subprocess.check_output(
-        ["openssl", "dgst", "-sha256", "-sign", key_file],
-        input=f"codedlm operator token\n{revision}".encode(),
-    )
-    return f"cdlm-operator-{signature.hex()}"
-
-
 def lose_writes(network, board, write, client_before_write=None):
     """Returns the revision of the loss."""
     board.switch_off()
@@ -121,7 +111,7 @@ def lose_writes(network, board, write, client_before_write=None):
 
     def fetch_loss():
         with suppress(*CONNECTION_ERRORS):
-            client = network.connect_client(key=sign_operator_token(network))
+            client = network.connect_client(key=network.sign_operator_token())
             is_reported = "was confirmed" in client.fetch_text("/v1/status")
             return is_reported and client.fetch_json(f"{ACCEPT_LOSS_PATH}/revision")
 
@@ -142,7 +132,7 @@ def test_only_the_directory_accepts_a_loss_and_a_lost_key_change_is_restored(net
     second_revision = lose_writes(
         network, board, lambda: network.run_on_station("key", "revoke", "ana")
     )
-    client = network.connect_client(key=sign_operator_token(network))
+    client = network.connect_client(key=network.sign_operator_token())
     headers = {"X-Expected-Revision": str(first_revision)}
     with client.send_request("POST", ACCEPT_LOSS_PATH, headers=headers) as late_response:
         assert late_response.status == 409

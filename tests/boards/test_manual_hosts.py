@@ -201,8 +201,9 @@ def test_replacement_of_a_device_needs_the_store_and_an_approval_revokes_it(netw
         network.run_on_station("replace", "--device", 0)
     spare = network.add_board("spare").switch_on()
     network.wait_for_pending("spare")
-    # As the station page does.
-    network.connect_client().fetch_json("/v1/boards/spare/approve", "POST", {"device": 0})
+    # As the station page does, but with a token, because no device has confirmed the store.
+    client = network.connect_client(key=network.sign_operator_token())
+    client.fetch_json("/v1/boards/spare/approve", "POST", {"device": 0})
     network.wait_for_states()
     spare.switch_off()
     network.wait_for_states({"coordinator-0": "paused", "device-0": "unavailable"})

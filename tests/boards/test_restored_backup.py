@@ -24,6 +24,7 @@ def status_codes(tmp_path_factory, tiny_model):
         [board] = network.set_up_minimal_station(1)
         administrator = network.connect_client()
         user = network.connect_client(key=network.run_on_station("key", "create", "ana").strip())
+        network.back_up_cooperative()
         board.switch_off()
         card = shutil.copytree(board.directory, network.directory / "card")
         board.switch_on()
@@ -39,6 +40,8 @@ def status_codes(tmp_path_factory, tiny_model):
         return {
             "user": fetch_status_code(user, "/v1/requests"),
             "administrator": fetch_status_code(administrator, "/v1/requests"),
+            "operator_route": fetch_status_code(administrator, "/v1/boards"),
+            "key_list": network.run_codedlm("key", "list", "--directory", "backup/stations/north"),
             "health_reasons": administrator.fetch_json("/v1/status")["health_reasons"],
         }
 
@@ -53,8 +56,12 @@ def test_restored_backup_serves_no_user_while_the_devices_are_off(status_codes):
     assert "store_unconfirmed" in [reason["code"] for reason in status_codes["health_reasons"]]
 
 
-@pytest.mark.xfail(strict=True, reason="a restored card cannot be told from a current one")
 def test_restored_backup_refuses_the_replaced_administrator_key_while_the_devices_are_off(
     status_codes,
 ):
-    assert status_codes["administrator"] != 200
+    assert status_codes["administrator"] == 503
+
+
+def test_restored_backup_refuses_the_replaced_key_but_obeys_the_directory(status_codes):
+    assert status_codes["operator_route"] == 503
+    assert "ana" in status_codes["key_list"]
