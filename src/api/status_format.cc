@@ -5,6 +5,7 @@
 
 #include "api/json_response.h"
 #include "api/remediation_format.h"
+#include "library/library_replica.h"
 #include "net/http/http_client.h"
 
 namespace codedlm::api {
@@ -175,6 +176,12 @@ coordinator::StationHealth AssessHealth(const ApiOptions& options,
   if (const Status confirmation = CheckStoreConfirmation(options, status); !confirmation.IsOk()) {
     health.reasons.push_back({"store_unconfirmed", "", confirmation.GetMessage()});
     health.level = coordinator::HealthLevel::kPaused;
+  }
+  if (options.library != nullptr && options.library->HasConflict()) {
+    health.reasons.push_back({"library_conflict", "",
+                              "the coordinators have conflicting revisions of the library, so "
+                              "searches fail; run `codedlm library sync`"});
+    health.level = std::max(health.level, coordinator::HealthLevel::kDegraded);
   }
   CheckCertificateExpiry(std::time(nullptr), health);
   return health;

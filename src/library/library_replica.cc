@@ -153,6 +153,19 @@ Result<std::optional<PassageIndex>> LibraryReplica::GetIndex() const {
   return snapshot_->version.empty() ? std::nullopt : std::optional(index_);
 }
 
+bool LibraryReplica::HasConflict() const {
+  if (!snapshot_) return false;
+  for (const Link& link : links_) {
+    for (const auto& [id, peer] : link.GetPeers()) {
+      if (link.IsLocal() && id < voter_count_ && peer.version && !HasLaterRevision(peer) &&
+          !DescendsFrom(snapshot_->ancestry, {.version = *peer.version})) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 bool LibraryReplica::HasOnlyCopy() const {
   if (!snapshot_) return false;
   bool has_peer = false;

@@ -40,6 +40,9 @@ class LibraryReplica {
   // Returns nullopt if there is no library. Fails with kUnavailable unless the index is usable, and
   // is known to be at least as recent as any confirmed revision, and to descend from it.
   Result<std::optional<PassageIndex>> GetIndex() const;
+  // Whether a voter of this station reports a revision that conflicts with this one. A later
+  // revision counts only once it has been refused.
+  bool HasConflict() const;
   // Whether another coordinator of this station reports an earlier revision, and none reports this
   // one or a later one.
   bool HasOnlyCopy() const;
