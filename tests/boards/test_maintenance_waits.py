@@ -95,7 +95,7 @@ def test_answer_that_outlasts_the_timeout_causes_no_rollback(network):
     run_command("tc", "qdisc", "add", "dev", network.boards[-1].port, *rate_limit)
     body = {"prompt": "Maize", "max_tokens": 8000, "ignore_eos": True, "stream": True}
     network.add_option("coordinator", "notice = 'Frost'")
-    timeout_s = 5
+    timeout_s = 1
     command = [get_binary_path(), *UPDATE, "--all-at-once", "--timeout-seconds", str(timeout_s)]
     client = network.connect_client()
     with client.send_request("POST", "/v1/completions", body) as response:
@@ -106,7 +106,7 @@ def test_answer_that_outlasts_the_timeout_causes_no_rollback(network):
                 wait_until(
                     lambda: client.fetch_json("/v1/maintenance")["is_station_drained"], "the drain"
                 )
-                deadline = time.monotonic() + timeout_s + 1
+                deadline = time.monotonic() + timeout_s + 5
                 while time.monotonic() < deadline:
                     line = response.readline()
                     assert line and b"[DONE]" not in line
@@ -132,7 +132,7 @@ def test_model_change_can_be_undone_in_a_drained_station(network, other_model):
     with client.send_request("POST", "/v1/completions", body) as first_response:
         network.run_on_station("model", "install", other_model)
         with client.send_request("POST", "/v1/completions", body) as second_response:
-            output = network.run_on_station("model", "install", "model", "--timeout-seconds", 60)
+            output = network.run_on_station("model", "install", "model", "--timeout-seconds", 8)
             assert "finishes the earlier installation" in output
             network.run_on_station("resume")
             for model, response in (
@@ -191,7 +191,7 @@ def test_coordinator_with_a_read_only_card_blocks_no_model(network, other_model)
     copy_count = board.read_log().count("copying the store")
     board.switch_on("read-only")
     network.wait_for_states({"coordinator-2": "recovering"})
-    output = network.run_on_station("model", "install", other_model, "--timeout-seconds", 16)
+    output = network.run_on_station("model", "install", other_model, "--timeout-seconds", 8)
     assert "coordinator 2 does not serve it yet" in output
     network.model = other_model
     network.check_answer()
