@@ -82,6 +82,9 @@ A busy machine allowed only these seeds, and no import of version 1.
 
 The rotation is the likelier cause, but so few seeds do not show it, and the defaults are unchanged. The rotation exists for the narrow cache, so the next series needs about ten seeds, with and without it, on that cache.
 
+`tests/model_import/check_recall.py` is the expected failure for the importer's own seed. With 20 chats, or 480 facts, the probabilities are 87.6% by default and 88.5% with version 1.
+A first form with four chats passed, so 96 facts do not resolve the difference.
+
 ## Rows that take the whole-row step
 
 | Model | Rows, over all layers | With the whole-row step |
