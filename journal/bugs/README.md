@@ -63,6 +63,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [text-before-start-tag-dropped](text-before-start-tag-dropped.md): Text before `<think>` in a message did not reach the model
 - [untagged-call-delivered-as-content](untagged-call-delivered-as-content.md): A malformed call without tags was delivered as content
 - [week-becomes-day-of-date](week-becomes-day-of-date.md): "June 2025, 3rd week" was delivered as the date 2025-06-03
+- [non-strict-command-call-is-content](non-strict-command-call-is-content.md): With `"strict": false`, a call written as a command was content
+- [truncated-number-is-parsed](truncated-number-is-parsed.md): `max_tokens` turned 125 into the valid value 12
 
 ## Older programs ran beside newer ones, and old data was reinterpreted
 
@@ -112,6 +114,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [power-cuts-with-dead-board-isolate](power-cuts-with-dead-board-isolate.md): With one coordinator dead, two power cuts isolated ordinary answers.
 - [store-outages-hide-fatal-request](store-outages-hide-fatal-request.md): A request that crashes its owners is not refused if each crash stops the store
 - [switch-outage-isolates-answers](switch-outage-isolates-answers.md): A short outage of the switch counted as three crashes, and stalled running answers for minutes.
+- [unrelated-crashes-skip-audit](unrelated-crashes-skip-audit.md): Two unrelated crashes skip the audits of correct answers (open)
 
 ## Unread answers shared a bounded store with all others
 
@@ -461,6 +464,11 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [home-copy-ends-continued-stream](home-copy-ends-continued-stream.md): The home station's shorter copy ended a stream that a peer had continued
 - [restarted-coordinator-lists-no-peers](restarted-coordinator-lists-no-peers.md): A restarted or replaced coordinator listed no peers
 - [short-table-row-fills-first-columns](short-table-row-fills-first-columns.md): A table's row with too few cells filled the first columns
+- [page-drops-question-of-cut-reasoning](page-drops-question-of-cut-reasoning.md): The chat page dropped a question whose answer was cut off in its reasoning
+- [page-audit-pinned-to-one-coordinator](page-audit-pinned-to-one-coordinator.md): The page asked only one coordinator of a peer for its audit
+- [page-misses-audit-of-quarantined-peer](page-misses-audit-of-quarantined-peer.md): The page cannot ask a peer in quarantine for its audit
+- [webui-photo-breaks-chat](webui-photo-breaks-chat.md): One photo in Open WebUI failed every later question of its chat
+- [webui-omits-attachment](webui-omits-attachment.md): Without an embedding model, Open WebUI sent a question without its attachment
 
 ## Memory damage and evidence
 
@@ -613,7 +621,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [replay-reserves-max-tokens](replay-reserves-max-tokens.md): Required audits were refused or delayed for the size of `max_tokens`
 - [revocation-spares-withheld-answer](revocation-spares-withheld-answer.md): A revoked key received an answer that was waiting for its audit
 - [station-drain-ignores-withheld-answers](station-drain-ignores-withheld-answers.md): A station's drain did not wait for required audits
-- [withheld-tokens-hide-outage](withheld-tokens-hide-outage.md): With required audits, a partial outage can give no token and no pause (open)
+- [withheld-tokens-hide-outage](withheld-tokens-hide-outage.md): With required audits, a partial outage gave no token and no pause
 
 ## One request or one disk had no bound
 
@@ -631,6 +639,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [upload-churn-refuses-everyone](upload-churn-refuses-everyone.md): One user's uploads and deletions filled the store
 - [read-only-voter-blocks-healthy-voter](read-only-voter-blocks-healthy-voter.md): A voter with a read-only card kept a healthy one out of the store
 - [read-only-voter-leaves-cluster](read-only-voter-leaves-cluster.md): A voter with a read-only card had its intact member removed
+- [read-only-card-stops-unit](read-only-card-stops-unit.md): On Debian 12, the package's units did not start on a read-only card
+- [duplicates-use-write-budget](duplicates-use-write-budget.md): Duplicates use the disk cache's write budget (open)
 
 ## Changes were confirmed before they were durable
 
@@ -730,6 +740,16 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [documents-false-marks](documents-false-marks.md): Ordinary documents got marks, color labels and separators
 - [documents-exemptions-hide-changes](documents-exemptions-hide-changes.md): Exemptions for ordinary layouts let changed values pass without a mark
 - [library-text-row-changes-group](library-text-row-changes-group.md): A passage put a banned product under another crop
+- [pdf-joined-tables-lose-context](pdf-joined-tables-lose-context.md): Two joined tables lost a header and changed a crop
+- [pdf-date-marked-as-heading](pdf-date-marked-as-heading.md): A date above a table got a needless mark
+- [pdf-row-beside-grid-loses-columns](pdf-row-beside-grid-loses-columns.md): A row without borders above or below a grid lost its columns
+- [pdf-note-joins-other-table](pdf-note-joins-other-table.md): A note beside one table joined a row of another
+- [pdf-fraction-or-overline-unmarked](pdf-fraction-or-overline-unmarked.md): Wide fractions, fractional exponents and overlines changed a formula
+- [pdf-text-row-replaces-header](pdf-text-row-replaces-header.md): A page's first row without numbers replaced a plain header
+- [pdf-caption-joins-heading](pdf-caption-joins-heading.md): A caption became a part of one heading
+- [library-group-rows-do-not-fit](library-group-rows-do-not-fit.md): Long rows of ended groups pushed the current crop out of a passage
+- [library-row-loses-subheading](library-row-loses-subheading.md): Later passages repeated a dose without its subheading
+- [library-long-row-labeled-by-other-row](library-long-row-labeled-by-other-row.md): A long row got the cells of another row as labels
 
 ## The plan differed from the boards
 
@@ -750,8 +770,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [probation-blocks-store-confirmation](probation-blocks-store-confirmation.md): Devices on probation kept users out after a power cut
 - [store-stall-switches-all-engines](store-stall-switches-all-engines.md): A short loss of the store during a re-encoding stops every working engine
 - [unloadable-engine-prolongs-reencoding](unloadable-engine-prolongs-reencoding.md): A coordinator that cannot load its engine keeps a re-encoding open
-- [key-derivation-stops-heartbeats](key-derivation-stops-heartbeats.md): A coordinator sends no heartbeat while it derives lost weight keys (open)
-- [lower-k-fails-batch-lines](lower-k-fails-batch-lines.md): A batch line fails while a lower k shortens the request limit (open)
+- [key-derivation-stops-heartbeats](key-derivation-stops-heartbeats.md): A coordinator sent no heartbeat while it derived lost weight keys
+- [lower-k-fails-batch-lines](lower-k-fails-batch-lines.md): A batch line failed while a lower k shortened the request limit
 - [stalled-device-gets-no-spare](stalled-device-gets-no-spare.md): A device that never loaded its shards got no spare
 
 ## Background work held what a question needed
@@ -798,11 +818,15 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [late-dhcp-lease-reverts-trial](late-dhcp-lease-reverts-trial.md): A slow DHCP lease after a power cut rolled back a valid update
 - [model-install-blames-devices](model-install-blames-devices.md): After a model change, one coordinator without the store made every device `rebuilding`
 - [quarantine-blocks-up](quarantine-blocks-up.md): `codedlm up` never reports a station with a quarantine as ready
-- [renewal-ahead-of-clock](renewal-ahead-of-clock.md): A renewal from a clock that is over a day ahead installs certificates that are not yet valid (open)
-- [repeated-update-omits-manual-device](repeated-update-omits-manual-device.md): A repeated update succeeds although a manually installed device lacks the change (open)
+- [renewal-ahead-of-clock](renewal-ahead-of-clock.md): A renewal from a clock that is ahead installs certificates that are not yet valid
+- [repeated-update-omits-manual-device](repeated-update-omits-manual-device.md): A repeated update succeeds although a manually installed device lacks the change
 - [rollback-returns-to-former-subnet](rollback-returns-to-former-subnet.md): The rollback of a move without the store cut the station off
 - [rollback-names-healthy-board](rollback-names-healthy-board.md): A rolling update that a dead coordinator stopped named only a healthy one
 - [approval-accepts-unwritable-board](approval-accepts-unwritable-board.md): `board approve` succeeded for a board that could not store its files
+- [local-coordinators-share-enrollment-port](local-coordinators-share-enrollment-port.md): `codedlm up` failed on port 7400 in a cooperative that permits loopback
+- [stopped-agent-blocks-spare](stopped-agent-blocks-spare.md): A stopped agent leaves the coordinator's address on its board, so the spare never starts (open)
+- [own-certificate-locks-out-commands](own-certificate-locks-out-commands.md): `station update` rolls out an HTTPS certificate that locks out the operator's commands
+- [stalled-coordinator-restarts-without-margin](stalled-coordinator-restarts-without-margin.md): A rollout restarted a briefly stalled coordinator while another voter was down
 
 ## Tests that were wrong
 
