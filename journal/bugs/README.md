@@ -572,6 +572,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [unwritten-key-stays-valid](unwritten-key-stays-valid.md): `key create` onto a full disk left a valid key that nobody had
 - [replaced-key-commits-submission](replaced-key-commits-submission.md): A write of the replaced administrator's key was stored after the key change
 - [revoked-name-spares-idle-batch](revoked-name-spares-idle-batch.md): A revocation by name did not cancel an idle batch
+- [accept-loss-on-old-cards-revives-key](accept-loss-on-old-cards-revives-key.md): `store accept-loss` on cards of 0.5.0 admitted a replaced administrator's key, and said nothing
 
 ## Members of requests and checkpoints were ignored
 
@@ -662,6 +663,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [excluded-liars-confirm-restored-backup](excluded-liars-confirm-restored-backup.md): Excluded liars could confirm a restored backup
 - [deleted-disk-cache-counts-as-saved](deleted-disk-cache-counts-as-saved.md): After `disk-cache/` was deleted, blocks in memory were never saved again
 - [upgrade-discards-batch-results](upgrade-discards-batch-results.md): An upgrade replaced a batch's stored answers with errors
+- [recovery-serves-replaced-dose](recovery-serves-replaced-dose.md): After a recovery, a station served a replaced library document
 
 ## Cache data and verdicts outlived a faulty coordinator
 
@@ -827,6 +829,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [stopped-agent-blocks-spare](stopped-agent-blocks-spare.md): A stopped agent leaves the coordinator's address on its board, so the spare never starts (open)
 - [own-certificate-locks-out-commands](own-certificate-locks-out-commands.md): `station update` rolls out an HTTPS certificate that locks out the operator's commands
 - [stalled-coordinator-restarts-without-margin](stalled-coordinator-restarts-without-margin.md): A rollout restarted a briefly stalled coordinator while another voter was down
+- [library-conflict-leaves-health-ok](library-conflict-leaves-health-ok.md): A library conflict stopped every search while health was `ok`
 
 ## Tests that were wrong
 
