@@ -1,4 +1,4 @@
-// Single-core rooflines and kernel rates. docs/performance.md explains the names and counters.
+// Single-core rooflines and kernel rates. docs/development/benchmarks.md has the command.
 
 #include <benchmark/benchmark.h>
 #include <sys/mman.h>
