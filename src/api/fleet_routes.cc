@@ -40,19 +40,23 @@ Status CheckPeersKnown(const ApiContext& context) {
   return registry != nullptr ? registry->CheckPeersKnown() : Status();
 }
 
+// Earlier clients send new requests to every entry of "peers", so the others have their own array.
 Json ListPeers(const ApiContext& context, const net::HttpRequest& request) {
-  if (context.options.config.keep_prompts_local) return Json::array();
   const coordinator::RegistryReplica* registry = context.options.registry;
   const coordinator::StationStatus status = context.log.GetStationStatus();
-  std::vector<coordinator::FleetMember> members = context.options.list_fleet_members();
-  std::erase_if(members, [&](const coordinator::FleetMember& member) {
-    return !member.is_local && status.audits.quarantined_peers.contains(member.name);
-  });
-  return FormatReferrals({members, status.peer_stations,
-                          [&](const std::string& name) {
-                            return registry != nullptr && registry->IsMemberStation(name);
-                          },
-                          GetBearerToken(request)});
+  const std::vector<coordinator::FleetMember> members = context.options.list_fleet_members();
+  const auto is_in_cooperative = [&](const std::string& name) {
+    return registry != nullptr && registry->IsMemberStation(name);
+  };
+  Json body = {{"peers", Json::array()}, {"read_only_peers", Json::array()}};
+  for (Json& peer : FormatReferrals(
+           {members, status.peer_stations, is_in_cooperative, GetBearerToken(request)})) {
+    const bool is_read_only =
+        context.options.config.keep_prompts_local ||
+        status.audits.quarantined_peers.contains(peer.at("name").get<std::string>());
+    body[is_read_only ? "read_only_peers" : "peers"].push_back(std::move(peer));
+  }
+  return body;
 }
 
 }  // namespace
@@ -61,9 +65,8 @@ void AddFleetRoutes(const ApiContext& context, std::vector<Route>& routes) {
   routes.push_back({"GET", "/v1/peers", Access::kUser, [&](const RouteCall& call) {
                       const Status status = CheckPeersKnown(context);
                       call.responder->SendResponse(
-                          status.IsOk()
-                              ? MakeJsonResponse({{"peers", ListPeers(context, call.request)}})
-                              : MakeErrorResponse(status));
+                          status.IsOk() ? MakeJsonResponse(ListPeers(context, call.request))
+                                        : MakeErrorResponse(status));
                     }});
   routes.push_back({"GET", "/v1/fleet", Access::kUser, [&](const RouteCall& call) {
                       Json stations = Json::array();

@@ -25,7 +25,7 @@ struct ReferralInput {
   std::string_view api_key;  // The caller's, which this station has accepted.
 };
 
-// Returns the array "peers" of GET /v1/peers.
+// Returns the entries of both arrays of GET /v1/peers.
 Json FormatReferrals(const ReferralInput& input);
 
 }  // namespace codedlm::api

@@ -25,26 +25,30 @@ std::filesystem::path ReadDirectoryVariable(const char* name) {
 
 std::vector<PeerStation> ParsePeerStations(const Json& body, const net::ServerUrl& home_url) {
   std::vector<PeerStation> peers;
-  for (const Json& entry : GetMember(body, "peers")) {
-    PeerStation peer{.name = GetText(entry, "name"),
-                     .is_ready = GetMember(entry, "is_ready") == true,
-                     .accepts_key = GetMember(entry, "accepts_key") == true,
-                     .accepts_member_keys = GetMember(entry, "accepts_member_keys") == true};
-    for (const Json& text : GetMember(entry, "urls")) {
-      const Result<net::ServerUrl> url =
-          net::ParseServerUrl(text.is_string() ? text.get<std::string>() : "");
-      if (url.IsOk() && (url->is_https || (IsPlainLoopback(*url) && IsPlainLoopback(home_url))))
-        peer.urls.push_back(*url);
+  for (const bool is_read_only : {false, true}) {
+    for (const Json& entry : GetMember(body, is_read_only ? "read_only_peers" : "peers")) {
+      PeerStation peer{.name = GetText(entry, "name"),
+                       .is_ready = GetMember(entry, "is_ready") == true,
+                       .accepts_key = GetMember(entry, "accepts_key") == true,
+                       .accepts_member_keys = GetMember(entry, "accepts_member_keys") == true,
+                       .is_read_only = is_read_only};
+      for (const Json& text : GetMember(entry, "urls")) {
+        const Result<net::ServerUrl> url =
+            net::ParseServerUrl(text.is_string() ? text.get<std::string>() : "");
+        if (url.IsOk() && (url->is_https || (IsPlainLoopback(*url) && IsPlainLoopback(home_url))))
+          peer.urls.push_back(*url);
+      }
+      if (!peer.urls.empty()) peers.push_back(std::move(peer));
     }
-    if (!peer.urls.empty()) peers.push_back(std::move(peer));
   }
   return peers;
 }
 
 std::vector<PeerStation> SelectPeerStations(std::vector<PeerStation> peers,
-                                            std::string_view api_key,
-                                            std::string_view listing_key) {
+                                            std::string_view api_key, std::string_view listing_key,
+                                            std::string_view record_peer_name) {
   std::erase_if(peers, [&](const PeerStation& peer) {
+    if (peer.is_read_only && peer.name != record_peer_name) return true;
     if (api_key.starts_with(cooperative::kMemberKeyPrefix)) return !peer.accepts_member_keys;
     return api_key != listing_key || !peer.accepts_key;
   });

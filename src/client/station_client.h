@@ -79,8 +79,10 @@ class StationClient {
   // stay, or else those that an earlier run has saved apply. With such a peer, that is no error.
   Status DiscoverStations();
   // As SelectPeerStations.
-  std::vector<PeerStation> SelectPeers(std::string_view api_key) const {
-    return SelectPeerStations(peers_.value_or(std::vector<PeerStation>()), api_key, api_key_);
+  std::vector<PeerStation> SelectPeers(std::string_view api_key,
+                                       std::string_view record_peer_name = {}) const {
+    return SelectPeerStations(peers_.value_or(std::vector<PeerStation>()), api_key, api_key_,
+                              record_peer_name);
   }
   std::vector<PeerStation> SelectOwnPeers() const { return SelectPeers(api_key_); }
   // Whether no coordinator has answered DiscoverStations, or a call has had to leave since then.

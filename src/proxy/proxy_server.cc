@@ -77,9 +77,11 @@ class ProxyHandler final : public net::HttpHandler {
     }
     const uint64_t id = next_exchange_id_++;
     try {
+      const std::string peer_name = FindPeerName(request.path);
+      const std::string record_peer_name = request.path.ends_with("/stream") ? "" : peer_name;
       ExchangeOptions options{
-          retry_timeout_, FindPeerName(request.path),
-          std::bind_front(&ProxyHandler::SelectPeers, this),
+          retry_timeout_, peer_name,
+          std::bind_front(&ProxyHandler::SelectPeers, this, record_peer_name),
           std::bind_front(&ProxyHandler::RecordPeer, this, client_.IsStationDark())};
       options.on_finished =
           [this, id, first_url = client_.GetCurrentUrl()](const client::StationClient& client) {
@@ -106,9 +108,10 @@ class ProxyHandler final : public net::HttpHandler {
   }
 
  private:
-  std::vector<client::PeerStation> SelectPeers(std::string_view api_key) {
+  std::vector<client::PeerStation> SelectPeers(std::string_view record_peer_name,
+                                               std::string_view api_key) {
     const std::scoped_lock lock(discovery_mutex_);
-    return discovered_client_.SelectPeers(api_key);
+    return discovered_client_.SelectPeers(api_key, record_peer_name);
   }
 
   std::string FindPeerName(std::string_view path) const {

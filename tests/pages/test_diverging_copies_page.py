@@ -25,6 +25,18 @@ def test_page_resumes_only_a_copy_that_has_its_tokens(page, shared_station, resu
     expect(page.locator(".answer-text")).to_have_text(text)
 
 
+def test_page_without_peers_requests_updates_at_a_resumption(page, shared_station):
+    headers = {"Content-Type": "text/event-stream", "X-Request-Id": "first"}
+    page.route(
+        "**/v1/chat/completions",
+        lambda route: route.fulfill(headers=headers, body=format_first_stream()),
+    )
+    open_page(page, shared_station.replicas[0])
+    with page.expect_request("**/v1/requests/first/stream") as resumption:
+        ask_question(page, "Frost?")
+    assert resumption.value.headers.get("x-continuation") == "1"
+
+
 @pytest.fixture
 def peer_url():
     """Its port refuses each call that the test does not intercept."""

@@ -2,7 +2,6 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from page_support import download_json, fix_answer_length, open_page, wait_for_outcome
 
 from audit_support import start_miscomputing
@@ -26,7 +25,6 @@ PREFIX = "The plots by the river. " * 12
 BODIES = [BODY | {"prompt": f"{PREFIX}Plot {index}", "seed": index} for index in range(8)]
 
 
-@pytest.mark.xfail(strict=True, reason="the page asks only listed peers", raises=AssertionError)
 def test_page_reads_its_record_at_a_quarantined_peer(page, tiny_model, tmp_path):
     directory = tmp_path / "cooperative"
     with (

@@ -100,7 +100,9 @@ async function readEvents(response, turn, onError, onInput) {
 }
 
 async function openStream(client, route, conversation, request, signal) {
-  const headers = {"X-Unread-Delay": UNREAD_DELAY_S, ...(client.peers.length > 0 && {"X-Continuation": "1"})};
+  // A resumed stream needs updates for the comparison of its tokens, also if no peer is left.
+  const needsUpdates = client.peers.length > 0 || request.continuation;
+  const headers = {"X-Unread-Delay": UNREAD_DELAY_S, ...(needsUpdates && {"X-Continuation": "1"})};
   if (request.id) {
     const options = {headers: {...headers, "Last-Event-ID": request.tokenCount}, signal};
     try {

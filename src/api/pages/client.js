@@ -5,6 +5,7 @@ export const REQUEST_TIMEOUT_MS = 5000;
 const ORIGINS_ITEM = "codedlm.coordinators";
 // The peer stations that accept member keys, as the station last listed them.
 const PEERS_ITEM = "codedlm.peers";
+const READ_ONLY_PEERS_ITEM = "codedlm.readOnlyPeers";
 export const PEER_UPDATE_PERIOD_MS = 10_000;
 // An update that gets no answer takes one timeout for each coordinator.
 const MAX_PEER_LIST_AGE_MS = 30_000;
@@ -17,6 +18,17 @@ function isPlainLoopback({protocol, hostname}) {
 // Only HTTPS authenticates another machine.
 function isAuthenticated(url) {
   return url.startsWith("https:") || (isPlainLoopback(location) && isPlainLoopback(new URL(url)));
+}
+
+// Returns those of `listedPeers` that accept the key, and stores in `item` those that accept member keys.
+function storePeers(item, listedPeers) {
+  const peers = listedPeers
+    .map((peer) => ({...peer, urls: peer.urls.filter(isAuthenticated)}))
+    .filter(({urls}) => urls.length > 0);
+  const memberPeers = peers.filter(({accepts_member_keys}) => accepts_member_keys);
+  localStorage.removeItem(item);
+  if (memberPeers.length > 0) tryStoreItem(item, JSON.stringify(memberPeers));
+  return peers.filter(({accepts_key}) => accepts_key);
 }
 
 // An error response that another attempt or coordinator would repeat.
@@ -39,11 +51,14 @@ export class StationClient {
   #peerUpdate; // While one is running.
   #peerUpdateTime = 0; // Of the end of the last one, also if it failed.
   peers = []; // The other stations that accept the key.
+  #readOnlyPeers = []; // These get no prompt, and only the calls of fetchBody for an existing request.
 
   constructor(apiKey, onUnauthorized) {
     this.#apiKey = apiKey;
     this.#onUnauthorized = onUnauthorized;
-    if (apiKey.startsWith(MEMBER_KEY_PREFIX)) this.peers = JSON.parse(localStorage.getItem(PEERS_ITEM)) ?? [];
+    if (!apiKey.startsWith(MEMBER_KEY_PREFIX)) return;
+    this.peers = JSON.parse(localStorage.getItem(PEERS_ITEM)) ?? [];
+    this.#readOnlyPeers = JSON.parse(localStorage.getItem(READ_ONLY_PEERS_ITEM)) ?? [];
   }
 
   get originCount() {
@@ -65,8 +80,8 @@ export class StationClient {
   }
 
   // Returns a successful response. Any error other than ApiError is worth retrying.
-  async sendRequest(path, {method = "GET", headers, body, signal, origin = this.origin} = {}) {
-    if (!this.#origins.includes(origin)) await this.#checkPeer(origin);
+  async sendRequest(path, {method = "GET", headers, body, signal, origin = this.origin, isRecordCall = false} = {}) {
+    if (!this.#origins.includes(origin)) await this.#checkPeer(origin, isRecordCall);
     const response = await fetch(origin + path, {
       method,
       headers: {
@@ -86,9 +101,13 @@ export class StationClient {
   }
 
   // A stored request names its peer, which may have been removed since.
-  async #checkPeer(origin) {
+  async #checkPeer(origin, isRecordCall) {
     if (Math.abs(Date.now() - this.#peerUpdateTime) > MAX_PEER_LIST_AGE_MS) await this.updatePeers();
-    if (!this.peers.some(({urls}) => urls.includes(origin))) throw new UnlistedPeerError(`${origin} is not a peer station`);
+    if (!this.#findPeer(origin, isRecordCall)) throw new UnlistedPeerError(`${origin} is not a peer station`);
+  }
+
+  #findPeer(origin, isRecordCall) {
+    return [...this.peers, ...(isRecordCall ? this.#readOnlyPeers : [])].find(({urls}) => urls.includes(origin));
   }
 
   fetchJson(path, options) {
@@ -97,13 +116,14 @@ export class StationClient {
 
   // Tries each coordinator once: those of the peer station that has `peerOrigin`, or else the own station's.
   async fetchBody(path, readBody, {origin: peerOrigin, timeoutMs = REQUEST_TIMEOUT_MS, ...options} = {}) {
-    const listedOrigins = this.peers.find(({urls}) => urls.includes(peerOrigin))?.urls ?? [];
+    const isRecordCall = path.startsWith("/v1/requests/");
+    const listedOrigins = this.#findPeer(peerOrigin, isRecordCall)?.urls ?? [];
     const peerOrigins = peerOrigin && [...new Set([peerOrigin, ...listedOrigins])];
     for (let attempt = 1; ; ++attempt) {
       const origin = peerOrigins?.[attempt - 1] ?? this.origin;
       try {
         const signal = AbortSignal.timeout(timeoutMs);
-        return await readBody(await this.sendRequest(path, {...options, origin, signal}));
+        return await readBody(await this.sendRequest(path, {...options, origin, signal, isRecordCall}));
       } catch (error) {
         if (error instanceof ApiError) throw error;
         this.selectNextCoordinator(origin);
@@ -149,21 +169,19 @@ export class StationClient {
 
   // For a new key, which a peer from an earlier list must not get.
   forgetPeers() {
-    this.peers = [];
-    localStorage.removeItem(PEERS_ITEM);
+    this.#setPeers({peers: []});
   }
 
   // Keeps the known peers if the station does not answer.
   async #fetchPeers() {
     const body = await this.fetchJson("/v1/peers").catch(() => null);
-    if (!body) return;
-    const peers = body.peers
-      .map((peer) => ({...peer, urls: peer.urls.filter(isAuthenticated)}))
-      .filter(({urls}) => urls.length > 0);
-    this.peers = peers.filter(({accepts_key}) => accepts_key);
-    const memberPeers = peers.filter(({accepts_member_keys}) => accepts_member_keys);
-    localStorage.removeItem(PEERS_ITEM);
-    if (memberPeers.length > 0) tryStoreItem(PEERS_ITEM, JSON.stringify(memberPeers));
+    if (body) this.#setPeers(body);
+  }
+
+  // A coordinator of version 0.5.0 sends no `read_only_peers`.
+  #setPeers({peers, read_only_peers = []}) {
+    this.peers = storePeers(PEERS_ITEM, peers);
+    this.#readOnlyPeers = storePeers(READ_ONLY_PEERS_ITEM, read_only_peers);
   }
 }
 
