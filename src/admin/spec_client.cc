@@ -50,7 +50,8 @@ Result<File> LockStationDirectory(const station::StationDirectory& directory) {
 }
 
 Result<std::vector<SpecReply>> FetchSpecReplies(const station::StationDirectory& directory,
-                                                const std::vector<station::StationSpec>& specs) {
+                                                const std::vector<station::StationSpec>& specs,
+                                                std::string* call_errors) {
   // By URL and certificate.
   std::map<std::pair<std::string, std::string>, std::future<Result<SpecReply>>> calls;
   for (const station::StationSpec& spec : specs) {
@@ -67,6 +68,8 @@ Result<std::vector<SpecReply>> FetchSpecReplies(const station::StationDirectory&
   for (auto& [key, call] : calls) {
     Result<SpecReply> reply = call.get();
     if (reply.GetStatus().GetCode() == StatusCode::kNotFound) legacy_url = key.first;
+    if (!reply.IsOk() && call_errors != nullptr)
+      *call_errors += "\n  " + reply.GetStatus().GetMessage();
     // A coordinator that version 0.1.0 has enrolled has no station.toml, and so no first spec.
     if (reply.IsOk() && !reply->record.content.station_toml.empty())
       replies.push_back(*std::move(reply));
@@ -99,11 +102,12 @@ SpecReply MergeSpecReplies(const std::vector<SpecReply>& replies) {
   return merged;
 }
 
-Result<std::optional<SpecReply>> FetchSpec(const station::StationDirectory& directory) {
+Result<std::optional<SpecReply>> FetchSpec(const station::StationDirectory& directory,
+                                           std::string* call_errors) {
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec enrolled, directory.ReadEnrolledSpec());
   std::vector<station::StationSpec> specs = {enrolled};
   if (const auto edited = directory.ReadSpec(); edited.IsOk()) specs.push_back(*edited);
-  CODEDLM_ASSIGN_OR_RETURN(const auto replies, FetchSpecReplies(directory, specs));
+  CODEDLM_ASSIGN_OR_RETURN(const auto replies, FetchSpecReplies(directory, specs, call_errors));
   return replies.empty() ? std::optional<SpecReply>() : MergeSpecReplies(replies);
 }
 
@@ -120,7 +124,9 @@ Status CheckDirectoryIsCurrent(const station::StationDirectory& directory,
 
 Status PrepareCoordinatorFiles(const station::StationDirectory& directory, bool replaces_api_key) {
   CODEDLM_ASSIGN_OR_RETURN(const station::StationSpec spec, directory.ReadEnrolledSpec());
-  CODEDLM_ASSIGN_OR_RETURN(const std::optional<SpecReply> reply, FetchSpec(directory));
+  std::string call_errors;
+  CODEDLM_ASSIGN_OR_RETURN(const std::optional<SpecReply> reply,
+                           FetchSpec(directory, &call_errors));
   CODEDLM_RETURN_IF_ERROR(reply ? CheckDirectoryIsCurrent(directory, reply->record)
                                 : station::CheckAddressesAreCurrent(directory, spec, spec));
   if (reply) {
@@ -137,8 +143,8 @@ Status PrepareCoordinatorFiles(const station::StationDirectory& directory, bool 
     return MakeError(StatusCode::kUnavailable,
                      "no coordinator answers, so {} may be a replaced key. Start a remaining "
                      "coordinator and run the command on its LAN, or add --new-api-key if none is "
-                     "left",
-                     directory.GetApiKeyFile().string());
+                     "left{}",
+                     directory.GetApiKeyFile().string(), call_errors);
   }
   CODEDLM_RETURN_IF_ERROR(CheckDefaultKeyFile(spec));
   if (!reply || !reply->has_store) return ReplaceDirectoryKey(directory);
@@ -167,11 +173,14 @@ Status DeliverLostKeyChange(const station::StationDirectory& directory) {
 
 Result<std::string> ExportSpec(const station::StationDirectory& directory) {
   CODEDLM_ASSIGN_OR_RETURN(const File lock, LockStationDirectory(directory));
-  CODEDLM_ASSIGN_OR_RETURN(const std::optional<SpecReply> reply, FetchSpec(directory));
+  std::string call_errors;
+  CODEDLM_ASSIGN_OR_RETURN(const std::optional<SpecReply> reply,
+                           FetchSpec(directory, &call_errors));
   if (!reply) {
-    return MakeError(StatusCode::kUnavailable,
-                     "no coordinator answers; if their addresses have changed, write them into {}",
-                     directory.GetSpecFile().string());
+    return MakeError(
+        StatusCode::kUnavailable,
+        "no coordinator answers; if their addresses have changed, write them into {}{}",
+        directory.GetSpecFile().string(), call_errors);
   }
   const station::SpecRecord& record = reply->record;
   CODEDLM_ASSIGN_OR_RETURN(const station::SpecRecord own_record, directory.ReadRecord());

@@ -25,13 +25,16 @@ Result<File> LockStationDirectory(const station::StationDirectory& directory);
 
 // Calls all coordinators of `specs` in parallel. The most authoritative reply is the first. Fails
 // only if the directory is unusable, or if coordinators answer and all have version 0.4.0.
+// Appends an indented line for each failed call to `call_errors`, unless that is null.
 Result<std::vector<SpecReply>> FetchSpecReplies(const station::StationDirectory& directory,
-                                                const std::vector<station::StationSpec>& specs);
+                                                const std::vector<station::StationSpec>& specs,
+                                                std::string* call_errors = nullptr);
 // Returns the first of such `replies`. For a node whose board that coordinator does not hear, the
 // result has the view of a coordinator that does.
 SpecReply MergeSpecReplies(const std::vector<SpecReply>& replies);
 // Returns the merged replies from the addresses of the directory's record or its station.toml.
-Result<std::optional<SpecReply>> FetchSpec(const station::StationDirectory& directory);
+Result<std::optional<SpecReply>> FetchSpec(const station::StationDirectory& directory,
+                                           std::string* call_errors = nullptr);
 
 // Fails with kConflict unless the directory's record is `station_record` or descends from it.
 Status CheckDirectoryIsCurrent(const station::StationDirectory& directory,

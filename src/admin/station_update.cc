@@ -33,11 +33,15 @@ class StationUpdate {
     CODEDLM_RETURN_IF_ERROR(PrepareUpdate().AddContext("no board was changed"));
     CODEDLM_RETURN_IF_ERROR(reply_ ? WriteThroughStore() : PlanRecovery());
     CODEDLM_RETURN_IF_ERROR(FollowRecord(record_));
-    CODEDLM_RETURN_IF_ERROR(
+    const Status status =
         WaitForCompletion(std::chrono::seconds(options_.timeout_seconds) + kRolloutTimeoutMargin,
-                          std::bind_front(&StationUpdate::PollRollout, this))
-            .AddContext(is_rolled_back_ ? "the update failed, and its rollback has not ended"
-                                        : "the update has not ended"));
+                          std::bind_front(&StationUpdate::PollRollout, this));
+    if (!status.IsOk()) {
+      return MakeError(status.GetCode(), "{}: {}{}",
+                       is_rolled_back_ ? "the update failed, and its rollback has not ended"
+                                       : "the update has not ended",
+                       status.GetMessage(), call_errors_);
+    }
     if (!is_rolled_back_) return DescribeResult();
     return MakeError(StatusCode::kInvalidArgument,
                      "the update was rolled back, and station.toml still has your edit: {}{}",
@@ -51,8 +55,10 @@ class StationUpdate {
     CODEDLM_ASSIGN_OR_RETURN(lock_, LockStationDirectory(directory_));
     CODEDLM_RETURN_IF_ERROR(directory_.ValidateSpec(spec_));
     if (options_.replaces_api_key) CODEDLM_RETURN_IF_ERROR(PrepareKeyFile());
-    CODEDLM_ASSIGN_OR_RETURN(reply_, FetchSpec(directory_));
-    Result<SpecRecord> record = reply_ && reply_->has_store ? reply_->record : DiscoverRecord();
+    std::string call_errors;
+    CODEDLM_ASSIGN_OR_RETURN(reply_, FetchSpec(directory_, &call_errors));
+    Result<SpecRecord> record =
+        reply_ && reply_->has_store ? reply_->record : DiscoverRecord(call_errors);
     // An election can end during the discovery, and only the store checks the file and drains.
     if (reply_ && !reply_->has_store) {
       CODEDLM_ASSIGN_OR_RETURN(reply_, FetchSpec(directory_));
@@ -107,10 +113,11 @@ class StationUpdate {
   }
 
   // Returns the latest of the copies on the coordinators' boards.
-  Result<SpecRecord> DiscoverRecord() {
+  Result<SpecRecord> DiscoverRecord(const std::string& call_errors) {
     if (!options_.is_all_at_once) {
       return MakeError(StatusCode::kUnavailable,
-                       "no coordinator has the store, so the update needs --all-at-once");
+                       "no coordinator {}, so the update needs --all-at-once{}",
+                       reply_ ? "has the store" : "answers", call_errors);
     }
     CODEDLM_RETURN_IF_ERROR(StartInstaller());
     installer_.DiscoverBoards();
@@ -128,7 +135,8 @@ class StationUpdate {
     if (latest.generation > 0) return latest;
     return MakeError(StatusCode::kUnavailable,
                      "no coordinator has the store, and no board with the join file runs one; if "
-                     "this computer's broadcasts do not reach the boards, give --board-addresses");
+                     "this computer's broadcasts do not reach the boards, give --board-addresses{}",
+                     call_errors);
   }
 
   // The edit may be based on another revision only if it can overwrite nothing that it lacks.
@@ -267,7 +275,8 @@ class StationUpdate {
     // listen.
     if (auto running = station::ParseSpecText(record_.rollout.previous_toml); running.IsOk())
       specs.push_back(*std::move(running));
-    auto call = std::async(std::launch::async, FetchSpecReplies, directory_, specs);
+    call_errors_.clear();
+    auto call = std::async(std::launch::async, FetchSpecReplies, directory_, specs, &call_errors_);
     while (has_installer_ && call.wait_for(Duration()) != std::future_status::ready) {
       installer_.ServeBoards(std::chrono::milliseconds(500));
     }
@@ -392,6 +401,8 @@ class StationUpdate {
   std::set<std::string> absent_nodes_;  // Before the update.
   std::string exported_revision_;
   bool has_new_key_ = false;
+  // Of the last poll. A poll's text omits them, because each change of it restarts the timeout.
+  std::string call_errors_;
   bool is_rolled_back_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
+#include <cstdlib>
 #include <ctime>
 #include <thread>
 
@@ -64,6 +65,15 @@ Status AddCommandHeaders(const Result<Json>& revision_reply, net::HttpHeaders& h
   headers["x-expected-revision"] = FormatJson(GetMember(*revision_reply, "revision"));
   headers["idempotency-key"] = DrawIdempotencyKey();
   return {};
+}
+
+// A CODEDLM_CA_FILE that is exported with CODEDLM_URL may belong to another station.
+std::filesystem::path ReadCaFileVariable() {
+  // NOLINTBEGIN(concurrency-mt-unsafe): nothing sets a variable.
+  const char* url = std::getenv("CODEDLM_URL");
+  const char* ca_file = std::getenv("CODEDLM_CA_FILE");
+  // NOLINTEND(concurrency-mt-unsafe)
+  return ca_file != nullptr && (url == nullptr || url[0] == '\0') ? ca_file : "";
 }
 
 Json LoadPeerList(const std::filesystem::path& path) {
@@ -243,7 +253,14 @@ Result<std::unique_ptr<net::HttpCall>> StationClient::StartRawCall(
     const net::ServerUrl& url, const net::HttpRequest& request,
     std::function<bool()> should_keep_waiting) const {
   Result<std::unique_ptr<net::HttpCall>> call = net::HttpCall::Start(
-      url, request, {ca_file_, kCallTimeout, std::move(should_keep_waiting), has_directory_ca_});
+      url, request, {ca_file_, kCallTimeout, should_keep_waiting, has_directory_ca_});
+  // A directory has no CA for an https_certificate_file. The system's CAs come first, because one
+  // command can call several stations with different issuers.
+  if (call.GetStatus().GetCode() == StatusCode::kPermissionDenied && ca_file_.empty()) {
+    if (const std::filesystem::path ca_file = ReadCaFileVariable(); !ca_file.empty())
+      call = net::HttpCall::Start(url, request,
+                                  {ca_file, kCallTimeout, std::move(should_keep_waiting)});
+  }
   if (call.GetStatus().GetCode() != StatusCode::kPermissionDenied || urls_.size() == 1) return call;
   // Another coordinator may have a valid certificate.
   return Status(StatusCode::kUnavailable, call.GetStatus().GetMessage());

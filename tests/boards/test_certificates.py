@@ -282,14 +282,29 @@ def test_update_refuses_a_certificate_that_lacks_the_host(network, monkeypatch):
 
 
 @requires_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the calls' errors are discarded")
 def test_update_names_a_certificate_that_it_does_not_trust(network, monkeypatch):
     network.set_up_minimal_station(1)
     update_with_own_certificate(network, monkeypatch, f"IP:{COORDINATOR_HOSTS[0]}")
     monkeypatch.delenv("SSL_CERT_FILE")
     with pytest.raises(LoadToolError) as error:
         network.run_on_station(*UPDATE)
-    assert "certificate verif" in str(error.value)
+    assert "the certificate is not trusted: self-signed certificate" in str(error.value)
+    assert "store" not in str(error.value).partition(" exited with ")[2]
+
+
+@requires_root
+def test_operator_commands_trust_the_ca_file_variable(network, monkeypatch):
+    network.set_up_minimal_station(1)
+    cooperative_arguments = ("Ana", "--cooperative", "cooperative")
+    network.run_codedlm("key", "create", *cooperative_arguments)
+    update_with_own_certificate(network, monkeypatch, f"IP:{COORDINATOR_HOSTS[0]}")
+    monkeypatch.delenv("SSL_CERT_FILE")
+    monkeypatch.setenv("CODEDLM_CA_FILE", str(network.directory / "own.pem"))
+    network.run_codedlm("key", "revoke", *cooperative_arguments)
+    network.run_on_station(*UPDATE)
+    monkeypatch.setenv("CODEDLM_URL", "https://127.0.0.1:1")  # The file is that station's.
+    with pytest.raises(LoadToolError, match="the certificate is not trusted"):
+        network.run_on_station(*UPDATE)
 
 
 def renew_with_clock_offset(network, offset_days):

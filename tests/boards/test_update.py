@@ -234,7 +234,7 @@ def test_station_follows_its_boards_into_another_subnet(network):
     coordinators = network.set_up_minimal_station(3)
     request_id = network.check_answer()
     move_to_another_subnet(network)
-    with pytest.raises(LoadToolError, match=r"no coordinator has the store, so .* --all-at-once"):
+    with pytest.raises(LoadToolError, match=r"no coordinator answers, so .* --all-at-once"):
         network.run_on_station(*UPDATE)
     network.run_on_station(*ALL_AT_ONCE)
     assert not any((board.directory / "trial").exists() for board in coordinators)
