@@ -127,7 +127,8 @@ class PeerReferralTest : public ::testing::Test {
     const auto is_in_cooperative = [](const std::string& name) {
       return name.starts_with("member");
     };
-    for (const Json& peer : FormatReferrals({members_, reports_, is_in_cooperative, api_key})) {
+    const Json body = FormatReferrals({members_, reports_, is_in_cooperative, api_key});
+    for (const Json& peer : body.at("peers")) {
       if (peer["accepts_key"] == true) names.push_back(peer["name"]);
     }
     return names;

@@ -40,7 +40,6 @@ Status CheckPeersKnown(const ApiContext& context) {
   return registry != nullptr ? registry->CheckPeersKnown() : Status();
 }
 
-// Earlier clients send new requests to every entry of "peers", so the others have their own array.
 Json ListPeers(const ApiContext& context, const net::HttpRequest& request) {
   const coordinator::RegistryReplica* registry = context.options.registry;
   const coordinator::StationStatus status = context.log.GetStationStatus();
@@ -48,15 +47,12 @@ Json ListPeers(const ApiContext& context, const net::HttpRequest& request) {
   const auto is_in_cooperative = [&](const std::string& name) {
     return registry != nullptr && registry->IsMemberStation(name);
   };
-  Json body = {{"peers", Json::array()}, {"read_only_peers", Json::array()}};
-  for (Json& peer : FormatReferrals(
-           {members, status.peer_stations, is_in_cooperative, GetBearerToken(request)})) {
-    const bool is_read_only =
-        context.options.config.keep_prompts_local ||
-        status.audits.quarantined_peers.contains(peer.at("name").get<std::string>());
-    body[is_read_only ? "read_only_peers" : "peers"].push_back(std::move(peer));
-  }
-  return body;
+  const auto may_get_prompts = [&](const std::string& name) {
+    return !context.options.config.keep_prompts_local &&
+           !status.audits.quarantined_peers.contains(name);
+  };
+  return FormatReferrals(
+      {members, status.peer_stations, is_in_cooperative, GetBearerToken(request), may_get_prompts});
 }
 
 }  // namespace

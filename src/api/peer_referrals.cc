@@ -39,7 +39,7 @@ void DescribeClientAccess(const station::CoordinatorConfig& config, const std::s
 
 Json FormatReferrals(const ReferralInput& input) {
   using State = coordinator::PeerStationState;
-  Json peers = Json::array();
+  Json body = {{"peers", Json::array()}, {"read_only_peers", Json::array()}};
   const auto own = std::ranges::find_if(input.members, &coordinator::FleetMember::is_local);
   for (const coordinator::FleetMember& member : input.members) {
     const auto report =
@@ -48,19 +48,21 @@ Json FormatReferrals(const ReferralInput& input) {
     Json urls = ListValidUrls(member.summary);
     // `state` compares the engines' models only, and only while the peer is connected.
     const bool has_same_model = member.summary.model_digest() == own->summary.model_digest();
-    if (member.is_local || !has_same_model || urls.empty()) continue;
+    if (member.is_local || urls.empty()) continue;
     const bool accepts_member_keys = input.is_in_cooperative(member.name);
     const bool accepts_key = input.api_key.starts_with(cooperative::kMemberKeyPrefix)
                                  ? accepts_member_keys
                                  : member.summary.administrator_key_proof() ==
                                        ComputeKeyProof(member.name, input.api_key);
-    peers.push_back({{"name", member.name},
-                     {"urls", std::move(urls)},
-                     {"is_ready", state == State::kReady},
-                     {"accepts_key", accepts_key},
-                     {"accepts_member_keys", accepts_member_keys}});
+    const bool is_read_only = !has_same_model || !input.may_get_prompts(member.name);
+    body[is_read_only ? "read_only_peers" : "peers"].push_back(
+        {{"name", member.name},
+         {"urls", std::move(urls)},
+         {"is_ready", state == State::kReady},
+         {"accepts_key", accepts_key},
+         {"accepts_member_keys", accepts_member_keys}});
   }
-  return peers;
+  return body;
 }
 
 }  // namespace codedlm::api

@@ -23,9 +23,11 @@ struct ReferralInput {
   // Whether the station with this name belongs to this station's cooperative.
   std::function<bool(const std::string& name)> is_in_cooperative;
   std::string_view api_key;  // The caller's, which this station has accepted.
+  std::function<bool(const std::string& name)> may_get_prompts = [](const auto&) { return true; };
 };
 
-// Returns the entries of both arrays of GET /v1/peers.
+// Returns the body of GET /v1/peers. Earlier clients send prompts to every entry of "peers", so the
+// stations that must get none are in "read_only_peers".
 Json FormatReferrals(const ReferralInput& input);
 
 }  // namespace codedlm::api

@@ -297,6 +297,7 @@ def test_kept_prompts_and_removed_stations_have_no_continuation(tiny_model, tmp_
         assert len(continuation["token_ids"]) >= 119
         run_cooperative_command(directory, "cooperative", "remove", "west", "--yes")
         assert call_api(east, "POST", "/v1/continuations", continuations[1]).status == 403
+        assert east.fetch_json("/v1/peers") == {"peers": [], "read_only_peers": []}
 
 
 def test_open_call_does_not_move_to_a_peer_that_was_removed_meanwhile(
@@ -380,4 +381,6 @@ def test_dark_peer_with_another_model_is_not_listed(tiny_model, tmp_path):
         wait_until(lambda: member.fetch_json("/v1/peers")["peers"] == [], "no peer is listed")
         cut_power(west)
         wait_for_peer_state("unreachable")
-        assert member.fetch_json("/v1/peers")["peers"] == []
+        body = member.fetch_json("/v1/peers")
+        assert body["peers"] == []
+        assert [peer["name"] for peer in body["read_only_peers"]] == ["west"]
