@@ -664,6 +664,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [deleted-disk-cache-counts-as-saved](deleted-disk-cache-counts-as-saved.md): After `disk-cache/` was deleted, blocks in memory were never saved again
 - [upgrade-discards-batch-results](upgrade-discards-batch-results.md): An upgrade replaced a batch's stored answers with errors
 - [recovery-serves-replaced-dose](recovery-serves-replaced-dose.md): After a recovery, a station served a replaced library document
+- [accept-loss-serves-former-index](accept-loss-serves-former-index.md): After `store accept-loss`, searches returned a replaced dose until the restored library was indexed
 
 ## Cache data and verdicts outlived a faulty coordinator
 

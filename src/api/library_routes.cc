@@ -104,8 +104,9 @@ Status StartExchange(ApiContext& context, const RouteCall& call) {
     return MakeParameterError("message", "a LibraryMessage in base64", text);
   const std::string version = message.version();
   context.options.library->ExchangeMessage(
-      std::move(message), [&log = context.log, version,
-                           responder = call.responder](const Result<proto::LibraryMessage>& reply) {
+      std::move(message), /*is_recovery=*/!context.log.CheckStoreAccess().IsOk(),
+      [&log = context.log, version,
+       responder = call.responder](const Result<proto::LibraryMessage>& reply) {
         if (reply.IsOk() && !version.empty() && reply->version() == version)
           RecordLibraryExchange(log);
         responder->SendResponse(

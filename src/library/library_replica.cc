@@ -94,12 +94,13 @@ void LibraryReplica::AddCoordinators(Transport& transport, uint32_t own_id, uint
   AddTransport(transport, /*is_member=*/{});
 }
 
-void LibraryReplica::ExchangeMessage(proto::LibraryMessage message,
+void LibraryReplica::ExchangeMessage(proto::LibraryMessage message, bool is_recovery,
                                      std::function<void(Result<proto::LibraryMessage>)> on_done) {
   const auto reply = std::make_shared<std::optional<Result<proto::LibraryMessage>>>();
   RunOnDisk([reply, message = std::move(message)](
                 DiskState& disk) { *reply = disk.store->ExchangeMessage(message); },
-            [this, reply, on_done = std::move(on_done)] {
+            [this, reply, is_recovery, on_done = std::move(on_done)] {
+              is_recovering_ |= is_recovery;
               RunTick();
               on_done(std::move(**reply));
             });
@@ -108,7 +109,7 @@ void LibraryReplica::ExchangeMessage(proto::LibraryMessage message,
 // A former revision is served during an update only until another coordinator has indexed the later
 // one.
 bool LibraryReplica::IsIndexCurrent() const {
-  if (!snapshot_ || snapshot_->has_damaged_manifest ||
+  if (!snapshot_ || snapshot_->has_damaged_manifest || is_recovering_ ||
       (snapshot_->indexed_version.empty() && !snapshot_->version.empty())) {
     return false;
   }
@@ -211,6 +212,7 @@ bool LibraryReplica::HasLaterRevision(const Peer& peer) const {
 
 void LibraryReplica::RunTick() {
   if (!snapshot_) return;
+  if (snapshot_->indexed_version == snapshot_->version) is_recovering_ = false;
   for (Link& link : links_) {
     for (const auto& [peer_index, peer] : link.GetPeers()) {
       if (peer.sent_versions != std::pair(snapshot_->version, snapshot_->indexed_version))

@@ -33,8 +33,9 @@ class LibraryReplica {
   // command confirms a revision once a majority of the first `voter_count` has it.
   void AddCoordinators(Transport& transport, uint32_t own_id, uint32_t voter_count);
 
-  // As LibraryStore::ExchangeMessage.
-  void ExchangeMessage(proto::LibraryMessage message,
+  // As LibraryStore::ExchangeMessage. With `is_recovery`, the revision may have been confirmed long
+  // ago, so the former one is not served while it is indexed.
+  void ExchangeMessage(proto::LibraryMessage message, bool is_recovery,
                        std::function<void(Result<proto::LibraryMessage>)> on_done);
 
   // Returns nullopt if there is no library. Fails with kUnavailable unless the index is usable, and
@@ -98,6 +99,7 @@ class LibraryReplica {
   TimePoint next_index_time_;
   bool is_indexing_ = false;
   bool is_merging_ = false;
+  bool is_recovering_ = false;  // From an exchange with `is_recovery` until the index is current.
   CallbackGuard guard_;
   PeriodicTimer timer_;
 };

@@ -110,6 +110,30 @@ TEST_F(LibraryReplicaTest, CoordinatorThatMissedARevisionNeverServesItsOwn) {
   EXPECT_TRUE(HasWord(2, "blight"));
 }
 
+TEST_F(LibraryReplicaTest, FormerRevisionIsServedDuringAnUpdateExceptInARecovery) {
+  SignRevision("rust", 0);
+  StartCoordinator(0);
+  // Returns whether `former_word` is served when the replica has just installed `word`.
+  const auto replace_word = [&](const std::string& former_word, const std::string& word,
+                                bool is_recovery) {
+    EXPECT_TRUE(WaitForWord(0, former_word));
+    SignDocuments({{"a.txt", {word}}});
+    proto::LibraryMessage reply;
+    bool is_former_revision_served = false;
+    for (int step = 0; step < 10 && reply.version() != store.GetManifest().version; ++step) {
+      coordinators_[0]->replica.ExchangeMessage(
+          *store.ExchangeMessage(reply), is_recovery, [&](Result<proto::LibraryMessage> result) {
+            reply = *result;
+            is_former_revision_served = coordinators_[0]->replica.GetIndex().IsOk();
+          });
+      scheduler_.RunFor(seconds(1));
+    }
+    return is_former_revision_served;
+  };
+  EXPECT_FALSE(replace_word("rust", "blight", /*is_recovery=*/true));
+  EXPECT_TRUE(replace_word("blight", "mildew", /*is_recovery=*/false));
+}
+
 TEST_F(LibraryReplicaTest, CopyIsTheOnlyOneUntilAnotherCoordinatorHasFetchedIt) {
   is_one_station_ = true;
   SignRevision("rust", 2);
