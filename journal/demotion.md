@@ -183,4 +183,4 @@ A fault passes if it keeps half of the throughput and no token gap exceeds 5 s. 
 | | | A link is down for 0.6 s in 1.2: a gap of 9.8 s | When one of its connections timed out, the flapping coordinator planned to move a healthy owner's answers, and its demotion ended 0.5 s later. Four answers stalled 3 s after that. The cause is open |
 | | | The leader's etcd is paused: a gap of 5.8 s | The demotion came within 2 s, but four answers waited for 3 s more. The cause is open |
 
-The last two have no deterministic test yet, and none of the misses was repeated on idle cores. A fix to try for the second: a lag behind a suspect leader already starts no hold time, and it should move no answers either.
+The last two [recurred, and have expected failures](bugs/long-gaps-on-overloaded-host.md). None of the misses was repeated on idle cores. A fix to try for the second: a lag behind a suspect leader already starts no hold time, and it should move no answers either.

@@ -6,4 +6,4 @@
 - **Fix.** The advice and the guide start with `station update`, and say why.
 - **Still open.** The replaced key works until that update. The cards run 0.5.0, so only a write after the store's start can end that. The command does not run the update itself, which would also apply pending edits of `station.toml`.
 - **Cost.** None.
-- **Test.** `test_command_ends_once_no_coordinator_can_recover` checks the order of the advice. What remains needs the program of 0.5.0, and has no test.
+- **Test.** `test_command_ends_once_no_coordinator_can_recover` checks the order of the advice. For what remains, `test_accepted_loss_on_a_legacy_card_keeps_the_replaced_key_invalid` in `tests/package/check_legacy_backup.py` runs the program of 0.5.0, and is expected to fail.

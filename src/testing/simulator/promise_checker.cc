@@ -47,6 +47,7 @@ PromiseChecker::PromiseChecker(const Scheduler& scheduler, TimePoint start_time,
     : scheduler_(scheduler),
       start_time_(start_time),
       profile_(scenario.profile),
+      max_client_token_gap_(scenario.max_client_token_gap.value_or(kMaxClientTokenGap)),
       has_miscomputation_(scenario.miscomputation.has_value()),
       may_stream_wrong_tokens_(has_miscomputation_ &&
                                scenario.audit_mode != station::AuditMode::kRequired),
@@ -217,7 +218,7 @@ void PromiseChecker::CheckClientTokenGap(size_t index) {
   const TimePoint time = scheduler_.GetTime();
   const Duration gap =
       time - std::exchange(requests_[index].client_token_time, time).value_or(time);
-  if (profile_ == Profile::kSickCoordinator && gap > kMaxClientTokenGap) {
+  if (profile_ == Profile::kSickCoordinator && gap > max_client_token_gap_) {
     ReportViolation("liveness", fmt::format("the client of request {} waited {} ms for a token",
                                             index, gap / std::chrono::milliseconds(1)));
   }

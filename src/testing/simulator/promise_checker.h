@@ -128,6 +128,7 @@ class PromiseChecker {
   const Scheduler& scheduler_;
   const TimePoint start_time_;
   const Profile profile_;
+  const Duration max_client_token_gap_;
   const bool has_miscomputation_;
   const bool may_stream_wrong_tokens_;  // AuditChecker then requires that they are flagged.
   const std::vector<TokenId> shared_prefix_;

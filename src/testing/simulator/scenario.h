@@ -146,6 +146,8 @@ struct Scenario {
   uint32_t device_block_count = 0;  // What a device's memory holds.
   uint32_t max_jobs_per_owner = 0;
   Duration refusal_timeout = std::chrono::seconds(12);
+  // Under Profile::kSickCoordinator, it replaces PromiseChecker::kMaxClientTokenGap.
+  std::optional<Duration> max_client_token_gap;
   coordinator::EngineTuning tuning;
   Duration max_task_delay{};
   NetworkOptions network;

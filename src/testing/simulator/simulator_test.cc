@@ -1,9 +1,11 @@
 #include "testing/simulator/simulator.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 #include <set>
 #include <thread>
@@ -172,6 +174,76 @@ TEST_F(SimulatorTest, SickCoordinatorAddsAtMostThreeSecondsToATokenGap) {
   seeds.insert(seeds.end(),
                {5'001'000'648, 5'001'001'185, 5'001'001'874, 5'001'002'298, 5'001'002'596});
   RunSeeds(seeds, {"demotions", "resumed answers"});
+}
+
+// Slow devices and a slow store stand for an overloaded host.
+class OverloadedStationTest : public SimulatorTest {
+ protected:
+  static Scenario MakeScenario(double device_stall_ms, Duration max_store_delay) {
+    Scenario scenario{.profile = Profile::kSickCoordinator,
+                      .code = *coding::Code::Create(4, 2, 1),
+                      .device_block_count = kAmpleBlockCount,
+                      .max_jobs_per_owner = 32,
+                      .network = {.delay = {1ms, 3ms}},
+                      .store = {.delay = {1ms, max_store_delay}}};
+    // The checker distinguishes requests by their sampling parameters.
+    for (uint64_t seed = 0; seed < 12; ++seed) {
+      const auto token = static_cast<TokenId>(seed + 1);
+      scenario.requests.push_back(
+          {.prompt = {token, 2, 3}, .max_token_count = 12, .sampling = {.seed = seed}});
+    }
+    scenario.faults = {{.kind = FaultKind::kThrottle,
+                        .targets = GetDeviceNodes(scenario),
+                        .config = {.throttle = {.stall_probability = 1,
+                                                .stall_min_ms = 0.8 * device_stall_ms,
+                                                .stall_max_ms = device_stall_ms}}}};
+    return scenario;
+  }
+
+  static NodeMask GetDeviceNodes(const Scenario& scenario) {
+    return NodeMask{scenario.code.GetAllSlots()} << GetDeviceNode(0);
+  }
+
+  // Returns the first violation with a gap limit of 5 s after `add_fault`, among the seeds that
+  // have no token gap above 2 s without it. The seeds also vary the fault's start time.
+  std::string FindViolation(Scenario baseline,
+                            const std::function<void(Duration, Scenario&)>& add_fault) const {
+    baseline.max_client_token_gap = 2s;
+    for (baseline.seed = 0; baseline.seed < 72; ++baseline.seed) {
+      Scenario scenario = baseline;
+      scenario.max_client_token_gap = 5s;
+      add_fault(5s + 130ms * static_cast<int>(scenario.seed / 3 % 12), scenario);
+      std::string violation = simulator_.RunScenario(scenario).violation;
+      if (!violation.empty() && simulator_.RunScenario(baseline).violation.empty())
+        return violation;
+    }
+    return {};
+  }
+};
+
+TEST_F(OverloadedStationTest, KnownIssuePausedStoreMemberCausesATokenGapAboveFiveSeconds) {
+  const std::string violation =
+      FindViolation(MakeScenario(220, 100ms), [](Duration start_time, Scenario& scenario) {
+        scenario.faults.push_back(
+            {.start_time = start_time,
+             .kind = FaultKind::kPauseStoreMember,
+             .targets = NodeMask{1} << scenario.seed % kSimulatedCoordinatorCount});
+      });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "ms for a token");
+}
+
+TEST_F(OverloadedStationTest, KnownIssueFlappingLinkCausesATokenGapAboveFiveSeconds) {
+  const std::string violation =
+      FindViolation(MakeScenario(170, 300ms), [](Duration start_time, Scenario& scenario) {
+        for (Duration time = start_time; time < 30s; time += 1200ms) {
+          scenario.faults.push_back({.start_time = time,
+                                     .duration = 600ms,
+                                     .kind = FaultKind::kPartition,
+                                     .targets = 0b001,
+                                     .peers = 0b110 | GetDeviceNodes(scenario)});
+        }
+      });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "ms for a token");
 }
 
 TEST_F(SimulatorTest, OwnerWithoutDevicesIsDemotedWhileItsPeersAreIdle) {

@@ -1,5 +1,6 @@
 #include "coordinator/control/heartbeats/demotion_rule.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -92,6 +93,29 @@ TEST_F(DemotionRuleTest, HoldTimeTriplesWithEachRelapseAndResetsAfterAHealthyPer
   input_.time += 30s;
   ApplySample(kSlowSample);
   EXPECT_EQ(MeasureHoldTime(), 3s);
+}
+
+// The rounds are slow before the peers count as silent. After the partition, `heard_count` peers
+// are heard first, and then the rounds that were open throughout it finish.
+TEST_F(DemotionRuleTest, KnownIssuePeersThatReturnOneByOneTripleTheHoldTime) {
+  const auto measure_hold_time = [&](size_t heard_count) {
+    demotion_ = {};
+    ApplySample(kSlowSample);
+    input_.ready_peers.clear();
+    input_.hears_majority = false;
+    for (int tick = 0; tick < 50; ++tick) ApplySample(kSlowSample);
+    input_.hears_majority = true;
+    // As in CoordinatorMonitor, a peer that has just returned excuses the replica's delay.
+    const LagSample stale_sample{.replica_delay = 6s, .round_cost = kHealthySample.round_cost};
+    input_.ready_peers.assign(heard_count, stale_sample);
+    ApplySample(stale_sample);
+    input_.ready_peers.assign(2, kHealthySample);
+    ApplySample(kSlowSample);
+    return MeasureHoldTime();
+  };
+  EXPECT_EQ(measure_hold_time(2), 3s);
+  const Duration hold_time = measure_hold_time(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hold_time / 1s, 3), "Which is: 9");
 }
 
 TEST_F(DemotionRuleTest, HoldTimeEndsWhenAPeerCeasesToBeReady) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
 
@@ -117,6 +118,27 @@ TEST_P(DemotionOfEachCoordinatorTest, SinglePartitionIsNoRelapse) {
   store_->SetMemberPaused(id, false);
   RunFor(5);
   EXPECT_EQ(GetReport(id).state, CoordinatorState::kReady);
+}
+
+// With TCP's retransmission delays, the two connections of a flapping link are silent for different
+// times. Coordinator 0 is the assigner, and counts a majority while only coordinator 2 is overdue.
+TEST_F(DemotionTest, KnownIssueFlappingAssignerMovesTheAnswerOfAHealthyOwner) {
+  StartStation();
+  StartAnswers();
+  const std::string id = GetGenerator(2).jobs.begin()->first;
+  // etcd commits a transaction once the link returns, but SimulatedStore would drop it.
+  GetStore(0).holds_commits = true;
+  network_.PartitionNodes(0, 2);
+  RunFor(0.2);
+  network_.PartitionNodes(0, 1);
+  RunFor(0.95);
+  network_.HealPartitions();
+  ASSERT_TRUE(RunUntil([&] { return GetStore(0).GetWaitReason().empty(); }));
+  ASSERT_TRUE(GetGenerator(2).jobs.contains(id));
+  GetStore(0).holds_commits = false;
+  GetStore(0).RunHeldCalls();
+  RunFor(0.2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(GetGenerator(2).jobs.contains(id)), "jobs.contains");
 }
 
 TEST_F(DemotionTest, PausedLeaderTransfersItsRoleOnlyIfAFollowerLacksTheStore) {
