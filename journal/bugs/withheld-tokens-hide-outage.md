@@ -5,7 +5,7 @@
   Clients got no token for over 20 s, and the station reported no pause. A complete answer then waited for over 40 s without a refusal, although the timeout was 12 s.
 - **Cause.** The progress clock counted a computed token as progress although its audit withheld it. It also took two auditors that were not paused at this instant for working ones.
   These alternated between paused and ready, and each pause discards a coordinator's replays.
-- **Fix.** An auditor is stable only 10 s after its last pause. A second clock runs while a request has withheld tokens and too few stable auditors, and only a released token resets it.
+- **Fix.** An auditor is stable only 10 s after its last pause. A second clock runs while a request has withheld tokens and too few stable auditors. At first only a released token reset it, which [caused a regression](short-outages-refuse-required-audit.md).
   It causes the pause report and the refusal. It never runs beside two stable auditors, however long their audit takes.
 - **Rejected.** Counting withheld tokens in the simulator's checker. That passed the second seed and delayed the first one's failure, but the client still learns nothing.
   Counting only released tokens in the station would report a pause during every ordinary audit of a long prompt.

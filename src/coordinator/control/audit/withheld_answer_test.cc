@@ -144,6 +144,35 @@ TEST_F(WithheldAnswerTest, LongAuditWithTwoStableAuditorsIsNoPause) {
   ExpectFullAnswer(stream, spec);
 }
 
+TEST_F(WithheldAnswerTest, OutagesDoNotAddUpAcrossPeriodsWithStableAuditors) {
+  const RequestSpec spec = MakeSpec(500);
+  const Stream& stream = WithholdAnswer(spec);
+  for (int count = 0; count < 6; ++count) {
+    SetPauseReason("too few devices");
+    RunFor(4);
+    SetPauseReason("");
+    RunFor(15);
+  }
+  SetEnginesStuck(false);
+  ExpectFullAnswer(stream, spec);
+}
+
+TEST_F(WithheldAnswerTest, OutagesDoNotAddUpWhileOtherAuditsAdvance) {
+  const RequestSpec spec = MakeSpec(5);
+  const Stream& stream = WithholdAnswer(spec);
+  for (FakeEngine& engine : engines_) engine.waiting_id = id_;
+  SetEnginesStuck(false);
+  for (int count = 0; count < 10; ++count) {
+    SetPauseReason("too few devices");
+    RunFor(2);
+    SetPauseReason("");
+    SubmitRequest(0, MakeSpec(5, "other"));
+    RunFor(7);
+  }
+  for (FakeEngine& engine : engines_) engine.waiting_id.clear();
+  ExpectFullAnswer(stream, spec);
+}
+
 TEST_F(WithheldAnswerTest, TimeBehindOtherAuditsIsNoStall) {
   const RequestSpec spec = MakeSpec(5);
   const Stream& stream = WithholdAnswer(spec);

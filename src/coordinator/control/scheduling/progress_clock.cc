@@ -26,6 +26,12 @@ bool AwaitsUrgentAudit(const RequestEntry& entry) {
   return entry.IsWithheld() && !entry.record->spec.is_background && !entry.record->answer.empty();
 }
 
+bool HasActiveAuditor(const RequestRecord& request, std::span<const CoordinatorView> views,
+                      const std::set<uint32_t>& active_ids) {
+  return std::ranges::any_of(ChooseAuditors(request, views, /*is_overdue=*/true),
+                             [&](uint32_t id) { return active_ids.contains(id); });
+}
+
 bool IsDelegated(const RequestRecord& request, const GeneratorStatus* owner) {
   return owner != nullptr && owner->delegated_request_ids.contains(request.id);
 }
@@ -80,7 +86,7 @@ void ProgressClock::AdvanceTime(const StationState& state, std::span<const Coord
 
     const bool is_held = IsHeld(request, state, views);
     clock.maintenance_time = is_held ? clock.maintenance_time + elapsed : Duration();
-    AdvanceWithheldTime(*entry, views, is_held, elapsed, clock);
+    AdvanceWithheldTime(*entry, views, audit_activity, is_held, elapsed, clock);
     if (is_held || request.IsFinished() || IsDelegated(request, FindOwnerStatus(request, views)))
       clock.turn_time = {};
     if (request.IsFinished()) {
@@ -152,7 +158,8 @@ bool ProgressClock::HasStableAuditors(const RequestRecord& request,
 }
 
 void ProgressClock::AdvanceWithheldTime(const RequestEntry& entry,
-                                        std::span<const CoordinatorView> views, bool is_held,
+                                        std::span<const CoordinatorView> views,
+                                        const AuditActivity& activity, bool is_held,
                                         Duration elapsed, Clock& clock) {
   const RequestRecord& request = *entry.record;
   clock.is_withheld_time_running = false;
@@ -160,8 +167,12 @@ void ProgressClock::AdvanceWithheldTime(const RequestEntry& entry,
   const size_t released_count = entry.GetVisibleRecord()->answer.size();
   if (std::exchange(clock.released_token_count, released_count) < released_count)
     clock.withheld_time = time_since_visible_advance_ = {};
+  const bool has_stable_auditors = HasStableAuditors(request, views);
+  // Separate outages do not add up while the auditors work between them.
+  if (has_stable_auditors || HasActiveAuditor(request, views, activity.auditor_ids))
+    clock.withheld_time = {};
   clock.is_withheld_time_running =
-      !is_held && released_count < request.answer.size() && !HasStableAuditors(request, views);
+      !is_held && released_count < request.answer.size() && !has_stable_auditors;
   if (clock.is_withheld_time_running) clock.withheld_time += elapsed;
 }
 
@@ -192,9 +203,7 @@ void ProgressClock::AdvanceAuditTime(const RequestRecord& request,
                                      Clock& clock) const {
   const bool has_new_token =
       clock.RecordPosition(request.spec.prompt.size() + request.answer.size());
-  const bool has_active_auditor =
-      std::ranges::any_of(ChooseAuditors(request, views, /*is_overdue=*/true),
-                          [&](uint32_t id) { return activity.auditor_ids.contains(id); });
+  const bool has_active_auditor = HasActiveAuditor(request, views, activity.auditor_ids);
   // A background request waits for idle time, however long that takes.
   if (has_new_token || has_active_auditor || request.spec.is_background) {
     clock.stalled_time = clock.replay_time = {};

@@ -18,8 +18,9 @@ namespace codedlm::coordinator {
 // required audit.
 //
 // A withheld token is no progress for a client. A request's *withheld time* is therefore the time
-// since its last released token for which it had withheld tokens and too few stable auditors. A
-// pause discards a coordinator's replays, so an auditor is stable only 10 s after its last one.
+// for which it has had withheld tokens and too few stable auditors without an interruption, since
+// its last released token and since one of its auditors advanced any required audit. A pause
+// discards a coordinator's replays, so an auditor is stable only 10 s after its last one.
 //
 // Every replica runs one, and the assigner stores its checkpoints, so that the measurement survives
 // any change of owner and any restart.
@@ -87,7 +88,8 @@ class ProgressClock {
   bool HasStableAuditors(const RequestRecord& request,
                          std::span<const CoordinatorView> views) const;
   void AdvanceWithheldTime(const RequestEntry& entry, std::span<const CoordinatorView> views,
-                           bool is_held, Duration elapsed, Clock& clock);
+                           const AuditActivity& activity, bool is_held, Duration elapsed,
+                           Clock& clock);
   void DeductRecomputation(const JobProgress& job, Clock& clock);
   AuditActivity RecordAuditReports(const StationState& state);
   void AdvanceAuditTime(const RequestRecord& request, std::span<const CoordinatorView> views,
