@@ -143,6 +143,7 @@ void ProxyExchange::ForwardRequest(net::HttpRequest request) {
                                                                  result.GetStatus().GetMessage()});
   RemoveConnectionHeaders(response.headers);
   if (!call.HasStream()) {
+    ReportCorrection(call.GetRoute().GetPeer(), response.body);
     return loop_.PostTask([this, response = std::move(response), delivery = call.TakeDelivery()] {
       ForwardDelivery(delivery);
       responder_->SendResponse(response);
@@ -171,6 +172,13 @@ void ProxyExchange::ForwardRequest(net::HttpRequest request) {
     responder_->WriteStream(bytes);
     responder_->FinishStream();
   });
+}
+
+void ProxyExchange::ReportCorrection(const client::PeerStation* peer, std::string_view body) {
+  if (peer == nullptr || options_.peer_name.empty()) return;
+  const Result<Json> record = ParseJsonObject(body);
+  const std::string id = record.IsOk() ? client::GetText(*record, "correction") : "";
+  if (!id.empty()) loop_.PostTask(std::bind_front(options_.on_peer_correction, peer->name, id));
 }
 
 void ProxyExchange::ForwardDelivery(const std::shared_ptr<net::DeferredDelivery>& delivery) {

@@ -16,9 +16,11 @@ struct ExchangeOptions {
   std::string peer_name;
   // As StationClient::SelectPeers, from the latest discovery. Any thread may call it.
   std::function<std::vector<client::PeerStation>(std::string_view api_key)> select_peers;
-  // These two run on the loop. The first is as in FailoverOptions, with the peer's name, which is
+  // These three run on the loop. The first is as in FailoverOptions, with the peer's name, which is
   // empty if the request has returned to the client's own station.
   std::function<void(const std::string& peer_name, const std::string& id)> on_peer_serving;
+  // Gets the id of the correction that a record from a peer names.
+  std::function<void(const std::string& peer_name, const std::string& id)> on_peer_correction;
   // Gets the client as the call left it, and may destroy the exchange.
   std::function<void(const client::StationClient&)> on_finished;
 };
@@ -47,6 +49,7 @@ class ProxyExchange {
   void ReportException(const std::exception& error);
   void WriteEvent(const client::StreamEvent& event);
   // Runs on the loop, before the response ends.
+  void ReportCorrection(const client::PeerStation* peer, std::string_view body);
   void ForwardDelivery(const std::shared_ptr<net::DeferredDelivery>& delivery);
 
   EventLoop& loop_;

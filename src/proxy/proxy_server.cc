@@ -82,7 +82,8 @@ class ProxyHandler final : public net::HttpHandler {
       ExchangeOptions options{
           retry_timeout_, peer_name,
           std::bind_front(&ProxyHandler::SelectPeers, this, record_peer_name),
-          std::bind_front(&ProxyHandler::RecordPeer, this, client_.IsStationDark())};
+          std::bind_front(&ProxyHandler::RecordPeer, this, client_.IsStationDark()),
+          std::bind_front(&ProxyHandler::RecordPeer, this, /*has_skipped_station=*/true)};
       options.on_finished =
           [this, id, first_url = client_.GetCurrentUrl()](const client::StationClient& client) {
             // Later requests skip the coordinator that this one had to leave.

@@ -307,6 +307,14 @@ def test_operator_commands_trust_the_ca_file_variable(network, monkeypatch):
         network.run_on_station(*UPDATE)
 
 
+@requires_root
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one file is checked")
+def test_update_refuses_a_certificate_that_lacks_another_host(network, monkeypatch):
+    network.set_up_minimal_station(3)
+    with pytest.raises(LoadToolError, match=r"no board was changed.*does not list"):
+        update_with_own_certificate(network, monkeypatch, f"IP:{COORDINATOR_HOSTS[0]}")
+
+
 def renew_with_clock_offset(network, offset_days):
     arguments = ("cooperative", "renew", "--cooperative", network.directory / "cooperative")
     run_command(*make_clock_launcher(days=offset_days), get_binary_path(), *arguments)

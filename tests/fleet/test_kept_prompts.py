@@ -1,5 +1,6 @@
 """A home station gets `keep_prompts_local` while one of its answers is at a peer."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -7,7 +8,9 @@ import pytest
 from api_support import start_proxy
 from cooperative_support import connect_member, cut_power, restore_power, start_cooperative
 from load_tool.api_client import read_server_events
+from load_tool.errors import LoadToolError
 from load_tool.processes import wait_until
+from load_tool.station import get_binary_path, run_command
 
 pytestmark = pytest.mark.xdist_group("kept-prompts")
 
@@ -74,3 +77,20 @@ def test_proxy_reads_the_record_at_a_read_only_peer(moved_answer):
 def test_resumption_at_home_has_tokens_to_compare(moved_answer):
     home, _, _, request_id = moved_answer
     assert list_resumption_updates(home, request_id)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the saved peer list is outdated")
+def test_client_with_an_earlier_peer_list_sends_no_prompt(tiny_model, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    options_by_name = {"north": (), "south": ()}
+    with start_cooperative(tiny_model, tmp_path / "cooperative", options_by_name) as started:
+        (north, south), key = started
+        command = [get_binary_path(), "ask", "--url", north.replicas[0].url, "--api-key", key]
+        command += ["--max-tokens=4", "--retry-seconds=3", "Will it freeze?"]
+        run_command(*command)
+        cut_power(north)
+        restart_with_kept_prompts(north)
+        cut_power(north)
+        with suppress(LoadToolError):
+            run_command(*command)
+        assert connect_member(south, key).fetch_json("/v1/requests")["data"] == []

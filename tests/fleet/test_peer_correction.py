@@ -1,0 +1,53 @@
+"""The proxy and the correction of an answer that a peer station has served."""
+
+from api_support import call_api, start_proxy
+from audit_support import start_miscomputing
+from cooperative_support import (
+    connect_member,
+    cut_power,
+    restore_power,
+    run_cooperative_command,
+    start_cooperative,
+    wait_for_peers,
+)
+from load_tool.api_client import ApiClient
+from load_tool.processes import wait_until
+from load_tool.station import start_station
+
+PEER_OPTIONS = ("--coordinators", 2, "--devices", 1, "-k", 1, "-f", 0)
+REQUEST = {"model": "any", "prompt": "Frost?", "max_tokens": 20, "extra_body": {"ignore_eos": True}}
+
+
+def test_proxy_reads_a_correction_at_a_peer(tiny_model, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    directory = tmp_path / "cooperative"
+    with (
+        start_cooperative(tiny_model, directory, {"north": ()}) as ([north], key),
+        start_station(tiny_model, directory / "stations/south", PEER_OPTIONS) as south,
+    ):
+        run_cooperative_command(directory, "cooperative", "sync")
+        start_miscomputing(south, 0, "always")
+        wait_for_peers([north, south])
+        with start_proxy(connect_member(north, key)) as proxy:
+            cut_power(north)
+            client = ApiClient(str(proxy.base_url).removesuffix("/v1/"), key)
+            failed_paths = []
+
+            def has_failed_answer():
+                answers = [proxy.completions.create(**REQUEST) for _ in range(4)]
+                for answer in answers:
+                    path = f"/v1/requests/{answer.id}"
+                    wait_until(
+                        lambda path=path: client.fetch_json(path)["audit"] != "pending",
+                        "the audit has ended",
+                    )
+                    if client.fetch_json(path)["audit"] == "failed":
+                        failed_paths.append(path)
+                return bool(failed_paths)
+
+            wait_until(has_failed_answer, "an answer has failed its audit")
+            [path, *_] = failed_paths
+            wait_until(lambda: client.fetch_json(path).get("correction"), "it has a correction")
+            restore_power(north)
+            correction_id = client.fetch_json(path)["correction"]
+            assert call_api(client, "GET", f"/v1/requests/{correction_id}").status == 200
