@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "coordinator/engine/engine.h"
@@ -21,6 +22,10 @@ class EngineHost final : public coordinator::Generator {
   // Call before StartEngine. Both are called on either thread, until StopEngine returns.
   void SetListeners(coordinator::GeneratorListener& listener,
                     coordinator::Engine::WitnessHandler on_witness_reply);
+  // While `is_loading` returns true, the pause reason without an engine is kInitialLoadReason.
+  void SetInitialLoadCheck(std::function<bool()> is_loading) {
+    is_loading_ = std::move(is_loading);
+  }
   Status StartEngine(coordinator::EngineOptions options);
   void StopEngine();
 
@@ -46,6 +51,7 @@ class EngineHost final : public coordinator::Generator {
   coordinator::LagState lag_;
   std::unique_ptr<WitnessListener> witness_listener_;  // Only without an instance.
   const char* pause_reason_ = "the coordinator has no model; run 'codedlm model install'";
+  std::function<bool()> is_loading_ = [] { return false; };
   PeriodicTimer status_timer_;
 };
 

@@ -48,6 +48,8 @@ class ModelChanger final : public ModelCatalog {
   // A model that this disk has not loaded with these options may precede an installation. If it is
   // unusable, the error goes to `on_deferred_error` once the store shows that none has followed.
   Status StartCurrentModel(RequestLog::StatusCallback on_deferred_error);
+  // Whether the load of StartCurrentModel is still running.
+  bool IsStarting() const { return is_starting_; }
   // Whether `on_deferred_error` may still be called.
   bool CanStartStillFail() const { return is_starting_ || report_deferred_error_ != nullptr; }
 
