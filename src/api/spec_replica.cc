@@ -182,7 +182,7 @@ void SpecReplica::RunTick() {
   SaveLocalRecord();
   if (!log_.CheckStoreAccess().IsOk()) return;
   // A process that is about to exit must not confirm its configuration.
-  if (is_writing_ || model_changer_.CanStartStillFail()) return;
+  if (is_writing_ || model_changer_.HasDeferredError()) return;
   const auto on_done = guard_.WrapCallback([this](const Status&) { is_writing_ = false; });
   const auto report = [revision = local_record_.revision,
                        digest = station::ComputeConfigDigest(running_content_)](auto& node) {

@@ -6,7 +6,6 @@
 #include "api/status_history.h"
 #include "base/file.h"
 #include "coding/evidence.h"
-#include "coordinator/control/state/other_models.h"
 #include "request/completion_request.h"
 
 namespace codedlm::api {
@@ -14,13 +13,11 @@ namespace {
 
 Status CheckStationModel(const coordinator::SharedModel& model,
                          const coordinator::StationStatus& status) {
-  const coordinator::CoordinatorReport& own = status.coordinators.at(status.coordinator_id);
-  if (!model && own.generator.pause_reason == coordinator::kInitialLoadReason)
-    return {StatusCode::kUnavailable, coordinator::kInitialLoadReason};
   const Digest& installed_digest = status.maintenance.model_digest;
   const bool is_pending = installed_digest != coordinator::kNoModel
                               ? !model || model->digest != installed_digest
-                              : own.state == coordinator::CoordinatorState::kOtherModel;
+                              : status.coordinators.at(status.coordinator_id).state ==
+                                    coordinator::CoordinatorState::kOtherModel;
   if (!is_pending) return {};
   return {StatusCode::kUnavailable, "the coordinator does not have the station's model yet"};
 }

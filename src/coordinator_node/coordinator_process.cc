@@ -228,7 +228,6 @@ Status ServeUntilStopped(const station::CoordinatorConfig& config, SelfCheckNode
   WorkerPool disk_worker(control_loop, 1);  // Ends first, because its tasks use `models`.
   models.emplace(MakeChangerOptions(config, damage, engine, own_record, fleet_generator),
                  control_loop, disk_worker, channels.GetChannel(kModelChannel), *log);
-  engine.SetInitialLoadCheck([&models] { return models->IsStarting(); });
   Status exit_status;
   CODEDLM_RETURN_IF_ERROR(models->StartCurrentModel([&](const Status& error) {
     exit_status = error;

@@ -9,7 +9,6 @@
 #include "base/cpu_cores.h"
 #include "base/crash_recorder.h"
 #include "base/worker_pool.h"
-#include "coordinator/control/state/other_models.h"
 #include "coordinator_node/generator_bridge.h"
 #include "disk_cache/local_disk.h"
 #include "station/transports.h"
@@ -51,9 +50,7 @@ EngineHost::EngineHost(const station::CoordinatorConfig& config, net::AsioEventL
       self_check_(self_check),
       filter_products_(std::move(filter_products)),
       status_timer_(control_loop, std::chrono::milliseconds(100), [this] {
-        if (instance_) return;
-        listener_->OnStatus(
-            {.pause_reason = is_loading_() ? coordinator::kInitialLoadReason : pause_reason_});
+        if (!instance_) listener_->OnStatus({.pause_reason = pause_reason_});
       }) {}
 
 EngineHost::~EngineHost() { StopEngine(); }

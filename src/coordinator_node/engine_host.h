@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 
 #include "coordinator/engine/engine.h"
@@ -22,10 +21,6 @@ class EngineHost final : public coordinator::Generator {
   // Call before StartEngine. Both are called on either thread, until StopEngine returns.
   void SetListeners(coordinator::GeneratorListener& listener,
                     coordinator::Engine::WitnessHandler on_witness_reply);
-  // While `is_loading` returns true, the pause reason without an engine is kInitialLoadReason.
-  void SetInitialLoadCheck(std::function<bool()> is_loading) {
-    is_loading_ = std::move(is_loading);
-  }
   Status StartEngine(coordinator::EngineOptions options);
   void StopEngine();
 
@@ -51,7 +46,6 @@ class EngineHost final : public coordinator::Generator {
   coordinator::LagState lag_;
   std::unique_ptr<WitnessListener> witness_listener_;  // Only without an instance.
   const char* pause_reason_ = "the coordinator has no model; run 'codedlm model install'";
-  std::function<bool()> is_loading_ = [] { return false; };
   PeriodicTimer status_timer_;
 };
 

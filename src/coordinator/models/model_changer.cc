@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <future>
 
 #include "coordinator/models/disk_task.h"
 #include "model/model_file.h"
@@ -101,60 +100,34 @@ ModelChanger::ModelChanger(Options options, EventLoop& loop, TaskRunner& disk, T
       deletion_timer_(loop, kDeletionInterval, [this] { DeleteUnusedModels(); }) {}
 
 Status ModelChanger::StartCurrentModel(RequestLog::StatusCallback on_deferred_error) {
-  const std::optional<ModelLocation> location = options_.library.FindCurrentModel();
-  if (!location) {
-    FinishStart();
-    return {};
-  }
-  spdlog::info("loading the model in {}", location->model_directory.string());
-  is_starting_ = true;
-  const auto load = std::make_shared<std::packaged_task<Result<LoadedModel>()>>(
-      [this, location] { return LoadModel(*location); });
-  const std::shared_future loaded = load->get_future().share();
-  const auto start = [=, this] {
-    return StartLoadedModel(*location, loaded.get(), on_deferred_error);
-  };
-  disk_.SubmitTask(
-      {.work = [load](size_t) { (*load)(); }, .on_done = guard_.WrapCallback([=, this] {
-         if (!is_starting_) return;
-         if (const Status status = start(); !status.IsOk()) on_deferred_error(status);
-       })});
-  return loaded.wait_for(options_.max_start_wait) == std::future_status::ready ? start() : Status();
-}
-
-Status ModelChanger::StartLoadedModel(const ModelLocation& location,
-                                      const Result<LoadedModel>& loaded,
-                                      RequestLog::StatusCallback on_deferred_error) {
-  Status status = StartEngine(loaded);
-  if (status.IsOk()) {
-    const Status saved = options_.library.SetLoadedOptions(options_.load_options);
-    if (!saved.IsOk()) spdlog::warn("{}", saved.GetMessage());
-  } else if (status.GetCode() == StatusCode::kCorruption &&
-             options_.library.DeleteModel(location)) {
-    spdlog::error("deleted an installed model: {}", status.GetMessage());
-  } else {
-    std::error_code error;
-    if (std::filesystem::exists(location.GetWeightKeyPath(), error) || error) {
-      // With the same options, the cause is the program, and `upgrade` must not see it start.
-      const auto file = model::ModelFileReader::Open(location.model_directory);
-      if (!file.IsOk() || !options_.library.HasOtherLoadedOptions(options_.load_options))
-        return status;
-      rejected_digest_ = file->GetDigest();
+  if (const std::optional<ModelLocation> location = options_.library.FindCurrentModel()) {
+    spdlog::info("loading the model in {}", location->model_directory.string());
+    Status status = StartEngine(LoadModel(*location));
+    if (status.IsOk()) {
+      const Status saved = options_.library.SetLoadedOptions(options_.load_options);
+      if (!saved.IsOk()) spdlog::warn("{}", saved.GetMessage());
+    } else if (status.GetCode() == StatusCode::kCorruption &&
+               options_.library.DeleteModel(*location)) {
+      spdlog::error("deleted an installed model: {}", status.GetMessage());
+    } else {
+      std::error_code error;
+      if (std::filesystem::exists(location->GetWeightKeyPath(), error) || error) {
+        // With the same options, the cause is the program, and `upgrade` must not see it start.
+        const auto file = model::ModelFileReader::Open(location->model_directory);
+        if (!file.IsOk() || !options_.library.HasOtherLoadedOptions(options_.load_options))
+          return status;
+        rejected_digest_ = file->GetDigest();
+      }
+      spdlog::error("cannot use that model; exiting unless the store names another one: {}",
+                    status.GetMessage());
+      report_deferred_error_ = std::bind_front(std::move(on_deferred_error), status);
     }
-    spdlog::error("cannot use that model; exiting unless the store names another one: {}",
-                  status.GetMessage());
-    report_deferred_error_ = std::bind_front(std::move(on_deferred_error), status);
   }
-  FinishStart();
-  return {};
-}
-
-void ModelChanger::FinishStart() {
-  is_starting_ = false;
   if (!engine_model_) {
     spdlog::warn("there is no model; waiting for another coordinator or 'codedlm model install'");
   }
   text_bundles_.LoadBundles(GetEngineDigest());
+  return {};
 }
 
 // The record is read here, and not only at a tick, because it rejects the former model at once.
@@ -218,7 +191,7 @@ bool ModelChanger::ResolveDeferredError(const MaintenanceRecord& record) {
     report_deferred_error_ = nullptr;
   }
   if (report_deferred_error_ && log_.CheckStoreAccess().IsOk()) report_deferred_error_();
-  return report_deferred_error_ != nullptr;
+  return HasDeferredError();
 }
 
 Result<LoadedModel> ModelChanger::LoadModel(const ModelLocation& location) const {
@@ -251,7 +224,6 @@ void ModelChanger::FollowCode() {
 }
 
 void ModelChanger::RunTick() {
-  if (is_starting_) return;
   text_bundles_.RunTick(known_models_, exchange_.GetCoordinatorProgress(),
                         [this] { return ListUsedDigests(); });
   const std::optional<MaintenanceRecord> record = log_.GetMaintenanceRecord();

@@ -34,8 +34,6 @@ class ModelChanger final : public ModelCatalog {
     // Whether the store permits the devices to hold the engine's model and k. False at first.
     std::function<void(bool)> set_model_confirmed;
     std::string load_options;  // Identifies the configuration for which `load_model` can fail.
-    // No heartbeat leaves during it, so it is far below the time after which a spare takes over.
-    Duration max_start_wait = std::chrono::seconds(30);
   };
 
   // Becomes the handler of `peers`. `disk` has one worker, which must end before this object.
@@ -43,15 +41,11 @@ class ModelChanger final : public ModelCatalog {
                RequestLog& log);
   ~ModelChanger() override { options_.stop_engine(); }
 
-  // Starts the engine, if the disk has a model. Call it before the loop runs. It blocks for at most
-  // max_start_wait. A longer load continues beside the loop, and fails through `on_deferred_error`.
+  // Starts the engine, if the disk has a model. Blocks; call it before the loop runs.
   // A model that this disk has not loaded with these options may precede an installation. If it is
   // unusable, the error goes to `on_deferred_error` once the store shows that none has followed.
   Status StartCurrentModel(RequestLog::StatusCallback on_deferred_error);
-  // Whether the load of StartCurrentModel is still running.
-  bool IsStarting() const { return is_starting_; }
-  // Whether `on_deferred_error` may still be called.
-  bool CanStartStillFail() const { return is_starting_ || report_deferred_error_ != nullptr; }
+  bool HasDeferredError() const { return report_deferred_error_ != nullptr; }
 
   SharedModel GetCurrentModel() const override;
   SharedModel FindModel(const Digest& digest) const override;
@@ -67,9 +61,6 @@ class ModelChanger final : public ModelCatalog {
   size_t CountUnreplicatedModels() const;
 
  private:
-  Status StartLoadedModel(const ModelLocation& location, const Result<LoadedModel>& loaded,
-                          RequestLog::StatusCallback on_deferred_error);
-  void FinishStart();
   bool ResolveDeferredError(const MaintenanceRecord& record);
   void RunTick();
   Result<LoadedModel> LoadModel(const ModelLocation& location) const;
@@ -106,7 +97,6 @@ class ModelChanger final : public ModelCatalog {
   Digest recorded_digest_ = kNoModel;  // The last argument of RecordInstalledModel.
   Digest failed_digest_ = kNoModel;    // A station's model that the preparer has failed on.
   bool has_engine_file_ = true;  // False while the preparer checks or repairs the engine's model.
-  bool is_starting_ = false;     // While the model of StartCurrentModel is loading.
   bool is_updating_record_ = false;
   bool is_replacing_engine_ = false;
   std::function<void()> report_deferred_error_;  // See StartCurrentModel.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "coordinator/control/audit/audit_rules.h"
-#include "coordinator/control/state/other_models.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -19,17 +18,6 @@ std::string FindAuditMaintenanceReason(const RequestRecord& request,
   const bool is_paused = !FindAuditPauseReason(request, views).empty();
   if (record.is_drained && (is_paused || request.spec.is_background)) return kStationDrainReason;
   return record.is_reencoding && is_paused ? kReencodingReason : "";
-}
-
-// Whether too few coordinators have the request's model, while another one is in its initial load.
-bool AwaitsInitialLoad(const RequestRecord& request, std::span<const CoordinatorView> views) {
-  const bool is_any_loading = std::ranges::any_of(views, [](const CoordinatorView& view) {
-    return view.report.generator.pause_reason == kInitialLoadReason;
-  });
-  if (!is_any_loading) return false;
-  const auto loaded_count = std::ranges::count_if(
-      views, [&](const CoordinatorView& view) { return view.HasModel(request.model_digest); });
-  return loaded_count < (request.audit.is_required && !request.spec.is_background ? 2 : 1);
 }
 
 }  // namespace
@@ -118,7 +106,6 @@ bool AwaitsMaintenance(const RequestRecord& request, const MaintenanceRecord& re
 
 std::string FindMaintenanceReason(const RequestRecord& request, const MaintenanceRecord& record,
                                   std::span<const CoordinatorView> views) {
-  if (AwaitsInitialLoad(request, views)) return kInitialLoadReason;
   if (request.IsFinished()) return FindAuditMaintenanceReason(request, record, views);
   if (request.IsHeldByModelChange(record)) return kModelChangeReason;
   if (request.IsHeldByDrain(record)) return kStationDrainReason;

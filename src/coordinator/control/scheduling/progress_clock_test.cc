@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "coordinator/control/log/log_fixture.h"
-#include "coordinator/control/state/other_models.h"
 
 namespace codedlm::coordinator {
 namespace {
@@ -71,38 +70,6 @@ TEST_F(ProgressClockTest, FewRecomputedRowsAfterAPowerCutDoNotHideThePause) {
   EXPECT_THAT(GetLog(1).GetStationStatus().pause_reason, ::testing::HasSubstr("has advanced"));
   ComputeRows(3, 1000);
   EXPECT_EQ(GetLog(1).GetStationStatus().pause_reason, "");
-}
-
-TEST_F(ProgressClockTest, RequestIsHeldUntilTheInitialLoadsOfTheModelEnd) {
-  StartPrompt();
-  for (uint32_t id = 0; id < 3; ++id) GetLog(id).SetGeneratorModel(kNoModel, {}, {});
-  SetPauseReason(kInitialLoadReason);
-  RunFor(30);
-  EXPECT_FALSE(IsRefused());
-  SetPauseReason("the coordinator has no model");
-  RunFor(30);
-  EXPECT_TRUE(IsRefused());
-}
-
-TEST_F(ProgressClockTest, InitialLoadHoldsNoRequestWhoseModelOtherCoordinatorsHave) {
-  StartPrompt();
-  SetPauseReason("too few devices are ready");
-  GetLog(2).SetGeneratorModel(kNoModel, {}, {});
-  GetGenerator(2).status.pause_reason = kInitialLoadReason;
-  RunFor(30);
-  EXPECT_TRUE(IsRefused());
-}
-
-TEST_F(ProgressClockTest, RequiredAuditWaitsForTheInitialLoadOfASecondCoordinator) {
-  spec_.requires_audit = true;
-  StartPrompt();
-  for (uint32_t id = 1; id < 3; ++id) {
-    GetLog(id).SetGeneratorModel(kNoModel, {}, {});
-    GetGenerator(id).status.pause_reason = kInitialLoadReason;
-  }
-  RunFor(30);
-  EXPECT_THAT(GetLog(0).GetStationStatus().held_request_ids,
-              ::testing::ElementsAre(job_.request_id));
 }
 
 TEST_F(ProgressClockTest, RequestWithoutItsTurnIsNoPauseOfTheStation) {

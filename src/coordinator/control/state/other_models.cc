@@ -66,7 +66,6 @@ void MarkOtherModels(const MaintenanceRecord& record, std::vector<CoordinatorRep
       continue;
     }
     report.state = CoordinatorState::kOtherModel;
-    if (report.generator.pause_reason == kInitialLoadReason) continue;
     report.reason = report.generator.pause_reason =
         DescribeOtherModel(report.model_digest, station_digests.front(), is_installed, is_loaded);
   }

@@ -21,16 +21,5 @@ TEST(OtherModelsTest, ReasonSaysWhetherAnyCoordinatorHasTheInstalledModel) {
   EXPECT_THAT(reports[0].reason, ::testing::HasSubstr("copying or loading"));
 }
 
-TEST(OtherModelsTest, InitialLoadKeepsItsPauseReason) {
-  MaintenanceRecord record;
-  record.model_digest = Digest{1};
-  std::vector<CoordinatorReport> reports(1);
-  reports[0].state = CoordinatorState::kPaused;
-  reports[0].generator.pause_reason = kInitialLoadReason;
-  MarkOtherModels(record, reports);
-  EXPECT_EQ(reports[0].state, CoordinatorState::kOtherModel);
-  EXPECT_EQ(reports[0].generator.pause_reason, kInitialLoadReason);
-}
-
 }  // namespace
 }  // namespace codedlm::coordinator
