@@ -553,6 +553,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [recomputations-are-not-balanced](recomputations-are-not-balanced.md): Recomputations are not balanced (open)
 - [device-reboots-demote-coordinators](device-reboots-demote-coordinators.md): Rebooting devices demote healthy coordinators
 - [partition-counts-as-relapse](partition-counts-as-relapse.md): One partition triples the hold time
+- [long-gaps-on-overloaded-host](long-gaps-on-overloaded-host.md): Token gaps above 5 s beside a flapping link or a paused store member (open)
+- [partition-triples-hold-time](partition-triples-hold-time.md): One partition can still triple the hold time (open)
 
 ## Authority was checked once, against a stale copy
 
@@ -773,7 +775,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [probation-blocks-store-confirmation](probation-blocks-store-confirmation.md): Devices on probation kept users out after a power cut
 - [store-stall-switches-all-engines](store-stall-switches-all-engines.md): A short loss of the store during a re-encoding stops every working engine
 - [unloadable-engine-prolongs-reencoding](unloadable-engine-prolongs-reencoding.md): A coordinator that cannot load its engine keeps a re-encoding open
-- [key-derivation-stops-heartbeats](key-derivation-stops-heartbeats.md): A coordinator sent no heartbeat while it derived lost weight keys
+- [key-derivation-stops-heartbeats](key-derivation-stops-heartbeats.md): A coordinator sends no heartbeat while it derives lost weight keys (open)
 - [lower-k-fails-batch-lines](lower-k-fails-batch-lines.md): A batch line failed while a lower k shortened the request limit
 - [stalled-device-gets-no-spare](stalled-device-gets-no-spare.md): A device that never loaded its shards got no spare
 
@@ -831,6 +833,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [own-certificate-locks-out-commands](own-certificate-locks-out-commands.md): `station update` rolls out an HTTPS certificate that locks out the operator's commands
 - [stalled-coordinator-restarts-without-margin](stalled-coordinator-restarts-without-margin.md): A rollout restarted a briefly stalled coordinator while another voter was down
 - [library-conflict-leaves-health-ok](library-conflict-leaves-health-ok.md): A library conflict stopped every search while health was `ok`
+- [model-install-hides-missing-confirmation](model-install-hides-missing-confirmation.md): `model install` reports socket timeouts while the store cannot confirm a write (open)
+- [status-suspects-version-without-store](status-suspects-version-without-store.md): Without the store, `status` advises checking the version of each device (open)
 
 ## Tests that were wrong
 
