@@ -120,6 +120,8 @@ class PassagePacker {
          {JoinRows(context_.ListRows(row, /*includes_titles=*/true)),
           context_.FormatShortContext(row, /*includes_ended_subheadings=*/true),
           context_.FormatShortContext(row, /*includes_ended_subheadings=*/false),
+          context_.FormatShortContext(row, /*includes_ended_subheadings=*/false,
+                                      /*includes_titles=*/false),
           JoinRows(context_.ListRows(row, /*includes_titles=*/false))}) {
       if (context.size() > kMaxContextBytes || context.size() + row.text.size() > kMaxPassageBytes)
         continue;
@@ -138,7 +140,8 @@ class PassagePacker {
   }
 
   // Each passage of the row starts with its first cell, after the titles and the names of its
-  // groups if they fit. With uncertain headings, the row keeps its form and gets no labels.
+  // groups if they fit. With uncertain headings, the row keeps its form and gets no labels, if
+  // all its cells start in the passage that has those headings.
   void AppendLabeledCells(const TableRow& row) {
     const auto format_label = [&](size_t index) {
       const std::string heading = context_.FormatHeading(row, index);
@@ -149,7 +152,12 @@ class PassagePacker {
       has_row_context_ = false;
       return;
     }
-    const bool has_labels = !context_.HasInnerHeader(row);
+    std::string context = context_.FormatShortContext(row, /*includes_ended_subheadings=*/true);
+    if (context.size() > kMaxPassageBytes / 2)
+      context = context_.FormatShortContext(row, /*includes_ended_subheadings=*/false);
+    const bool has_labels =
+        !context_.HasInnerHeader(row) ||
+        context.size() + row.text.size() > kMaxPassageBytes / 2 + row.cells.back().size();
     std::string name(TruncateUtf8(row.cells[0], kMaxLabelBytes));
     if (has_labels && !name.empty()) name.insert(0, format_label(0));
     if (!name.empty()) name += "\n";
@@ -158,9 +166,7 @@ class PassagePacker {
     name.insert(0, titles);
     ClosePassage();
     if (!has_labels) {
-      const std::string context =
-          context_.FormatShortContext(row, /*includes_ended_subheadings=*/true);
-      AppendProse((context.size() <= kMaxPassageBytes / 2 ? context : titles) + row.text, name);
+      AppendProse(context + row.text, name + format_label(row.cells.size() - 1));
       ClosePassage();
       return;
     }

@@ -207,6 +207,40 @@ TEST(SplitTableTest, LongRowKeepsItsGroupAndGetsNoLabelFromAnotherRow) {
   EXPECT_THAT(FindPassage(passages, "Done"), ::testing::StartsWith("Rice\n"));
 }
 
+TEST(SplitTableTest, LongRowKeepsItsHeadingsAfterAnUncertainHeader) {
+  const std::string header = "Sample" + RepeatText(",Residue of a pesticide", 40) + ",Lead\n";
+  const std::string values = RepeatText(",0.1", 40);
+  const std::string wide_table = header + "North" + values + ",2\n" + header + "South" + values;
+  EXPECT_THAT(FindPassage(SplitTable(wide_table + ",777"), "777"), HasSubstr("Lead: 777"));
+  const std::string start = "Product,Dose,Notes,Never on\nUrea,120\nTar,banned\nLime,5\n";
+  const std::string note = RepeatText("Cover it. ", 90);
+  EXPECT_THAT(FindPassage(SplitTable(start + "Soap,3," + note + ",Beans"), "Beans"),
+              HasSubstr("Never on: Beans"));
+  EXPECT_THAT(FindPassage(SplitTable(start + "Soap,3,," + note + "Beans"), "Beans"),
+              HasSubstr("Never on: "));
+}
+
+TEST(SplitTableTest, LongRowGetsNoLabelFromTheFirstRowOfASubheading) {
+  const std::string text = "Product,Dose,Notes,Days\nMaize\nUrea,120,,7\nLime,5,,7\nSoap,777," +
+                           RepeatText("Cover it. ", 90) + ",3";
+  EXPECT_THAT(FindPassage(SplitTable(text), "777"), HasSubstr("Product: Soap\nDose: 777"));
+}
+
+TEST(SplitTableTest, KnownIssueLongRowGetsALabelFromARowWithoutNumbers) {
+  const std::string text = "Product,Dose,Notes,Never on\nUrea,120\nTar,banned\nLime,5\nSoap,777," +
+                           RepeatText("Cover it. ", 90) + ",Beans";
+  const std::string passage = FindPassage(SplitTable(text), "777");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(passage, Not(HasSubstr("Dose banned"))), "Dose banned");
+}
+
+TEST(SplitTableTest, RowsWithoutNumbersKeepTheSubheadingAndTheHeader) {
+  const std::string text =
+      "Product,Dose,Days\nMaize\nUrea,120,7\nCoffee\nParaquat,banned,none\nCopper,2,14\nRice\n" +
+      RepeatText("Oil,4,7\nTar,banned,none\n", 3) + RepeatText("Soap,2,7\n", 99) + "Lastcide,3,21";
+  EXPECT_THAT(FindPassage(SplitTable(text), "Lastcide"),
+              ::testing::StartsWith("Product,Dose,Days\nRice\nTar,banned,none\n"));
+}
+
 TEST(SplitTableTest, EachPassageHasAllTitleLines) {
   const std::string titles = "Doses for maize\nAll values per plant\nSource: trial\nRevised\n";
   const std::string long_row = "Longcide," + RepeatText("Read the label. ", 60) + ",77\n";

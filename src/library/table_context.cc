@@ -117,6 +117,18 @@ std::string FormatGroupName(const TableRow& group_row, const TableRow& next_row)
   return name + "\n";
 }
 
+// Whether a cell of `row` starts with a lowercase letter below a capitalized cell of `header`.
+bool HasLowercaseCell(const TableRow& row, const TableRow& header) {
+  for (size_t index = 1; index < std::min(row.cells.size(), header.cells.size()); ++index) {
+    if (std::islower(static_cast<uint8_t>(row.cells[index][0])) != 0 &&
+        std::isupper(static_cast<uint8_t>(header.cells[index][0])) != 0)
+      return true;
+  }
+  return false;
+}
+
+bool IsSingleCellRow(const TableRow* row) { return row->cells.size() < 2; }
+
 // Such a line only separates a header from its rows.
 bool IsRuleLine(const TableRow& row) {
   return row.text.find_first_not_of(" \t-=_+|:") == std::string::npos;
@@ -148,7 +160,8 @@ void TableContext::AddRow(const TableRow& row, std::span<const TableRow> next_ro
     header_.insert(header_.end(), recent_lines_.begin(), recent_lines_.end());
     header_.push_back(&row);
   } else if (header_.empty() || (!HasValues(row) && is_wider) ||
-             (is_separated && !HasValues(row) && HasHeadingsFor(row, *previous_row_))) {
+             (is_separated && !HasValues(row) && HasHeadingsFor(row, *previous_row_) &&
+              !IsBodyRowAfterSubheading(row))) {
     StartTable(row);
   } else {
     AddBodyRow(row);
@@ -170,6 +183,14 @@ void TableContext::AddSingleCell(const TableRow& row) {
   // Only the last lines of prose can be a caption.
   const size_t kept_count = row.text.size() <= kMaxTitleBytes ? kMaxTitleCount : 0;
   while (recent_lines_.size() > kept_count) recent_lines_.erase(recent_lines_.begin());
+}
+
+// In a table that has subheadings, "Tar,banned,none" after a further one is no new table's header.
+bool TableContext::IsBodyRowAfterSubheading(const TableRow& row) const {
+  const bool has_subheading = std::ranges::any_of(header_, IsSingleCellRow) ||
+                              std::ranges::any_of(inner_headers_, IsSingleCellRow);
+  return has_subheading && !has_empty_row_ && row.cells[0] != header_[0]->cells[0] &&
+         HasLowercaseCell(row, *header_[0]);
 }
 
 void TableContext::StartTable(const TableRow& row) {
@@ -204,8 +225,13 @@ void TableContext::AddBodyRow(const TableRow& row) {
   if (has_headings || (is_separated && (has_header_corner || HasOnlyYears(row) ||
                                         HasQuantityHeadings(row, *previous_row_, *header_[0]))))
     inner_headers_.push_back(&row);
-  while (inner_headers_.size() > kMaxInnerHeaderCount + recent_lines_.size())
+  // Only the next subheading evicts the current one.
+  while (inner_headers_.size() > kMaxInnerHeaderCount + recent_lines_.size() &&
+         !IsSingleCellRow(inner_headers_[0]))
     inner_headers_.erase(inner_headers_.begin());
+  const size_t subheading_count = std::ranges::count_if(inner_headers_, IsSingleCellRow);
+  if (inner_headers_.size() > kMaxInnerHeaderCount + subheading_count)
+    inner_headers_.erase(std::ranges::find_if_not(inner_headers_, IsSingleCellRow));
   UpdateGroupRows(row, is_separated);
 }
 
@@ -254,11 +280,12 @@ bool TableContext::IsEndedSubheading(const TableRow& row) const {
          std::ranges::count(header_, &row) == 0 && std::ranges::count(inner_headers_, &row) == 0;
 }
 
-std::string TableContext::FormatShortContext(const TableRow& row,
-                                             bool includes_ended_subheadings) const {
+std::string TableContext::FormatShortContext(const TableRow& row, bool includes_ended_subheadings,
+                                             bool includes_titles) const {
   std::vector<const TableRow*> rows = ListRows(row, /*includes_titles=*/true);
   if (!includes_ended_subheadings)
     std::erase_if(rows, [&](const TableRow* other) { return IsEndedSubheading(*other); });
+  if (!includes_titles) std::erase_if(rows, IsSingleCellRow);
   const std::vector<const TableRow*> headers = ListRows(row, /*includes_titles=*/false);
   std::string text;
   for (size_t index = 0; index < rows.size(); ++index) {
@@ -289,6 +316,11 @@ bool TableContext::HasInnerHeader(const TableRow& row) const {
 std::string TableContext::FormatHeading(const TableRow& row, size_t index) const {
   std::string heading;
   for (const TableRow* other : ListRows(row, /*includes_titles=*/false)) {
+    // Numbers without a unit after a subheading, as in "Urea,120,7", are values.
+    if (std::ranges::count(inner_headers_, other) > 0 && !other->cells[0].empty() &&
+        other->cells[0] != header_[0]->cells[0] && !HasOnlyYears(*other) &&
+        std::ranges::all_of(ListUnits(*other), &std::string::empty))
+      continue;
     // A row that may be one of the body must not label the text of another.
     const bool is_heading = IsValueCell(row.cells[index]) || RefinesHeading(*other, *header_[0]);
     if (is_heading && index < other->cells.size() && !other->cells[index].empty())

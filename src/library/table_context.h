@@ -31,7 +31,8 @@ class TableContext {
   std::vector<const TableRow*> ListRows(const TableRow& row, bool includes_titles) const;
   // Returns the lines of all those rows, with only the name in place of each row that names a
   // group.
-  std::string FormatShortContext(const TableRow& row, bool includes_ended_subheadings) const;
+  std::string FormatShortContext(const TableRow& row, bool includes_ended_subheadings,
+                                 bool includes_titles = true) const;
   // Returns the titles, the latest subheading, and the name of each group that contains `row`.
   std::string FormatTitles(const TableRow& row) const;
   // Whether a row of the body may be the header of `row`, so that its headings are uncertain.
@@ -42,6 +43,7 @@ class TableContext {
  private:
   bool IsEndedSubheading(const TableRow& row) const;
   void AddSingleCell(const TableRow& row);
+  bool IsBodyRowAfterSubheading(const TableRow& row) const;
   void StartTable(const TableRow& row);
   bool ExtendsHeader(const TableRow& row, std::span<const TableRow> next_rows) const;
   void AddBodyRow(const TableRow& row);
