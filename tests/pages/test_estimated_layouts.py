@@ -191,9 +191,11 @@ AMBIGUOUS_CASES = {
         ),
         "(1/2)/(3)",
     ),
-    "fraction-of-words": (
+    "fraction-of-words-after-a-label": (
         "a.pdf",
-        make_fraction_pdf([(100, 707.5, "Weight"), (106, 692.5, "Area")], [(100, 702.3, 36)]),
+        make_fraction_pdf(
+            [(50, 730, "Yield:"), (100, 707.5, "Weight"), (106, 692.5, "Area")], [(100, 702.3, 36)]
+        ),
         "(Weight)/(Area)",
     ),
     "incomplete-header-above-text": (
@@ -279,6 +281,11 @@ AMBIGUOUS_CASES = {
 }
 
 MISREAD_CASES = {
+    "fraction-of-words": (
+        "a.pdf",
+        make_fraction_pdf([(100, 707.5, "Weight"), (106, 692.5, "Area")], [(100, 702.3, 36)]),
+        "(Weight)/(Area)",
+    ),
     "empty-column-before-text": (
         "a.pdf",
         format_grid("Product|L|~|Status|Days", "Neem|1|~|Allowed|3", "Tar|2|~|Banned|9"),
@@ -400,6 +407,17 @@ ORDINARY_CASES = {
         "a.pdf",
         format_grid("Product|Dose", "Neem|1", "Oil|2") + format_grid("Pest|Days", "Rust|3"),
     ),
+    "invoice-totals": (
+        "a.pdf",
+        format_grid("Item|Count|Price|Sum", "Oil|2|30|60", "Soap|1|40|40", "~|~|~Total|~100"),
+    ),
+    "signature-line": (
+        "a.pdf",
+        make_fraction_pdf(
+            [(50, 730, "Apply lime."), (100, 707.5, "Ana Lopez"), (106, 692.5, "Advisor")],
+            [(100, 702.3, 54)],
+        ),
+    ),
     "centered-title": (
         "a.pdf",
         make_borderless_table([["", "Dosages"], *DOSE_ROWS], [50, 140, 230]),
@@ -460,3 +478,20 @@ def test_neighbor_table_keeps_its_own_header_and_note(page, page_station):
     assert "Plot | DAP\nLake | 7" in read_source(page, "a.pdf", NEIGHBOR_GRIDS + next_page)
     grids = format_grid("Oil|L|~|Salt|kg", "Neem|1|~|Tar|3|~banned", "Soy|2|~|Lime|9")
     assert "Tar | 3 | banned" in read_source(page, "a.pdf", grids)
+
+
+def test_title_of_two_cells_gets_no_column_of_its_grid(page, page_station):
+    open_page(page, page_station.replicas[0])
+    grid = format_grid("~Spray list|~|~Season 2026", "Product|Dose|Days", "Oil|1|2", "Soap|3|4")
+    assert "Spray list | Season 2026\n" in read_source(page, "a.pdf", grid)
+
+
+def test_title_with_a_tab_stays_above_its_grid(page, page_station):
+    open_page(page, page_station.replicas[0])
+    source = "".join(
+        f"<p style='display:flex;gap:150px'><span>Farm: {farm}</span><span>Date: 12 May</span></p>"
+        + format_grid("Product|Dose", f"Urea|{dose}", "Lime|9").replace("break-after:page", "")
+        for farm, dose in [("Kibo", 120), ("Meru", 80)]
+    )
+    text = read_source(page, "a.pdf", source)
+    assert text.index("Kibo") < text.index("120") < text.index("Meru") < text.index("80"), text

@@ -230,7 +230,8 @@ function joinFractions(glyphs, rules) {
     if (marksOnly && (neighbor || (isDisplayed && hasTexOffset))) parts[0].at(-1).unreadableConstruct ??= "fraction or underline";
     if (marksOnly || (!neighbor && !isDisplayed)) continue;
     if (!neighbor && hasWords && !hasTexOffset) {
-      if (bar.top - first.baseline > MAX_UNDERLINE_DROP * first.size) parts[0].at(-1).unreadableConstruct = "fraction or underline";
+      const hasOperator = [result[start - 1], result[end]].some((glyph) => /^[\p{Sm}:]$/u.test(glyph?.text));
+      if (hasOperator && bar.top - first.baseline > MAX_UNDERLINE_DROP * first.size) parts[0].at(-1).unreadableConstruct = "fraction or underline";
       continue;
     }
     joinedBars.add(bar);

@@ -275,6 +275,12 @@ export function mayHeadGridColumns(row, table) {
   return baseline < table.top && table.top - baseline < size && left > table.columns[0].right && !isTitle && mayBelongToGrid(row, table);
 }
 
+// Whether `row` has only a label and its value, as an invoice's total has, below the last two columns of `table`.
+export function isLabeledTotal({cells}, {columns}) {
+  const endsInColumn = (cell, column) => cell.right > column?.left && cell.right < column.right;
+  return cells.length === 2 && /^\p{L}/u.test(cells[0].fragments[0].text) && endsInColumn(cells[0], columns.at(-2)) && endsInColumn(cells[1], columns.at(-1));
+}
+
 // Whether `row`, which has no borders, has a value and stands directly below `table`, as a further row does.
 export function mayContinueGrid(row, table) {
   const {baseline, size} = row.lines[0];
@@ -283,12 +289,13 @@ export function mayContinueGrid(row, table) {
 }
 
 // Returns a block for each table and for each other row, with its `top`. Such a row's block has its `text`, and the row in `sourceLine`.
-// `context.table` is the last table before them, if any, and is updated.
-export function listBlocks(rows, fillIndex, context) {
+// `context.table` is the last table before them, if any, and is updated. No table continues across one of `gridTables`.
+export function listBlocks(rows, fillIndex, context, gridTables = []) {
+  const hasGridBetween = (above, below) => gridTables.some(({top, bottom}) => above.lines.at(-1).baseline < top && below.lines[0].baseline > bottom);
   const groups = [];
   for (const row of rows) {
     const group = groups.at(-1);
-    if (group?.isTable && extendsTable(group.rows, row)) group.rows.push(row);
+    if (group?.isTable && !hasGridBetween(group.rows.at(-1), row) && extendsTable(group.rows, row)) group.rows.push(row);
     else groups.push({rows: [row], isTable: row.cells.length > 1 && !isContentsEntry(row)});
   }
   return groups.flatMap(({rows: groupRows, isTable}, index) => (isTable ? splitTables(groupRows) : [groupRows]).map((tableRows) => {

@@ -3,7 +3,7 @@
 import {labelCells, labelColors} from "./document_colors.js";
 import {COLUMNS_UNCLEAR, ROWS_UNCLEAR, isHeader, isValue, removeNumbers} from "./document_text.js";
 import {createChunk, formatChunk, labelFootnotes, listChunks} from "./pdf_chunks.js";
-import {listBlocks, mayContinueGrid, mayHeadGridColumns} from "./pdf_columns.js";
+import {isLabeledTotal, listBlocks, mayContinueGrid, mayHeadGridColumns} from "./pdf_columns.js";
 import {BoxIndex, getCenter, getHeight, overlapsHorizontally, transformBox, transformPoint, uniteBoxes} from "./pdf_geometry.js";
 import {extractGrids} from "./pdf_grids.js";
 import {GLYPH_HEIGHT} from "./pdf_interpreter.js";
@@ -55,12 +55,12 @@ function placeLabel(label, chunkIndex) {
 }
 
 // A line of cells directly above `table`, which has a grid, may be its header. Gives `block` the empty columns of `table`,
-// if it is such a line that omits only one.
+// if it is such a line that omits only one. A line of two cells, or with a label, may be a title.
 function alignWithGrid(block, table) {
   if (!table?.ys || block.sourceRows?.length !== 1 || block.columns.length !== table.columns.length - 1 || table.top - block.top > block.sourceRows[0].lines[0].size) return;
   const indexes = table.columns.map((column) => block.columns.findIndex(({left, right}) => left > column.left && right < column.right));
   const [row] = block.rows;
-  if (indexes.filter((index) => index < 0).length !== 1 || row.texts.some((text) => /\p{L}: \S/u.test(text))) return;
+  if (indexes.filter((index) => index < 0).length !== 1 || row.texts.length < 3 || row.texts.some((text) => /\p{L}:( |$)/u.test(text))) return;
   Object.assign(row, {texts: indexes.map((index) => row.texts[index] ?? ""), colors: indexes.map((index) => row.colors[index])});
 }
 
@@ -73,7 +73,7 @@ function markRowsBesideGrid(block, above, below) {
   }
   if (!block.sourceRows) return;
   const markShortRows = (rows, {columns}) => rows.filter(({texts}) => texts.length < columns.length).forEach((row) => (row.mark ??= COLUMNS_UNCLEAR));
-  if (isBelowGrid && mayContinueGrid(block.rows[0].sourceRow, above)) markShortRows(block.rows, above);
+  if (isBelowGrid && mayContinueGrid(block.rows[0].sourceRow, above)) markShortRows(block.rows.filter(({sourceRow}) => !isLabeledTotal(sourceRow, above)), above);
   if (isAboveGrid && mayHeadGridColumns(block.rows.at(-1).sourceRow, below)) markShortRows(block.rows.slice(-1), below);
 }
 
@@ -81,7 +81,8 @@ function markRowsBesideGrid(block, above, below) {
 function layOutFlow(flow, page, context) {
   const separateBlocks = flow.filter(({table, isTall}) => table || isTall);
   const textBoxes = extractTextBoxes(listLines(flow.filter(({table, isTall}) => !table && !isTall), page));
-  const blocks = [...listBlocks(listRows(textBoxes.lines, page.ruleIndex), page.fillIndex, context), ...textBoxes.blocks];
+  const gridTables = separateBlocks.flatMap(({table}) => table ?? []);
+  const blocks = [...listBlocks(listRows(textBoxes.lines, page.ruleIndex), page.fillIndex, context, gridTables), ...textBoxes.blocks];
   for (const chunk of separateBlocks) blocks.push(chunk.table ?? {top: chunk.top, text: formatChunk(chunk)});
   blocks.sort((a, b) => a.top - b.top).forEach((block, index) => alignWithGrid(block, blocks[index + 1]));
   blocks.forEach((block, index) => markRowsBesideGrid(block, blocks[index - 1], blocks[index + 1]));
