@@ -273,6 +273,12 @@ AMBIGUOUS_CASES = {
         make_fraction_pdf([(50, 700, 16), (63, 706.5, 1, 5), (63, 701.5, 2, 5)], [(63, 705.2, 3)]),
         "16^(1/2)",
     ),
+    "underlined-heading-above-its-unit": (
+        "a.pdf",
+        "<style>body{font:14px Arial} td{padding:2px 20px}</style><table><tr><td>Crop"
+        "<td align=center><u>Nitrogen</u><br>kg/ha<tr><td>Maize<td>120<tr><td>Rice<td>90</table>",
+        "Nitrogen kg/ha",
+    ),
     "overlined-letter": (
         "a.pdf",
         make_fraction_pdf([(50, 700, "x = y")], [(74, 705.5, 6)]),

@@ -236,3 +236,11 @@ def test_red_first_and_last_rows_keep_their_color(read_pdf):
             "Soap",
             "[in red: Tar]",
         ]
+
+
+def test_fraction_of_two_roots_is_marked(read_pdf):
+    texts = [("F2", 50, 700, "y ="), ("F3", 74, 715, r"\326"), ("F2", 79.5, 707, "4")]
+    texts += [("F3", 74, 700.5, r"\326"), ("F2", 79.5, 692.5, "9")]
+    bars = "79.5 715 6 0.4 re 74 702.5 11.5 0.4 re 79.5 700.5 6 0.4"
+    [lines] = read_pdf(make_formula_pdf(texts, bars))
+    assert "√(9)[unreadable: fraction or underline]" in "".join(lines), lines

@@ -212,7 +212,12 @@ function joinFractions(glyphs, rules) {
     while (end >= 0 && end < result.length && isNear(result[end], Math.max(result[end].size, result[start].size))) ++end;
     const parts = groupAdjacent(result.slice(start, end), (glyph) => getCenter(glyph)[1] < bar.top);
     if (parts.length !== 2 || parts[0][0].baseline > bar.top) continue;
-    if (!areCenteredOn(parts, bar)) continue;
+    if (!areCenteredOn(parts, bar)) {
+      // The radical sign of a numerator may be too far from the bar to be a glyph of that part.
+      const sign = result[start - 1];
+      if (marksOnly && sign?.text === "√" && sign.left >= bar.left - 1 && areCenteredOn([[sign, ...parts[0]], parts[1]], bar)) parts[1].at(-1).unreadableConstruct ??= "fraction or underline";
+      continue;
+    }
     foundBars.add(bar);
     const isBeside = (glyph) => glyph && Math.abs(getCenter(glyph)[1] - bar.top) < 0.25 * glyph.size && (glyph.right <= bar.left + 1 || glyph.left >= bar.right - 1);
     const neighbor = [result[start - 1], result[end]].find(isBeside);
@@ -235,13 +240,14 @@ function joinFractions(glyphs, rules) {
       continue;
     }
     joinedBars.add(bar);
+    const mayBeUnderline = hasWords && bar.top - first.baseline < MIN_NUMERATOR_RISE * first.size && !/^\p{Sm}$/u.test(neighbor?.text);
     if (isExponent) parts[1].at(-1).unreadableConstruct = undefined;
     const [numerator, denominator] = parts.map((part) => buildChunks(joinRadicals(part, rules), new BoxIndex([])).map(formatChunk).join(" "));
     const isSimple = /^\d+$/.test(numerator) && /^\d+$/.test(denominator);
     const text = (/\d$/.test(result[start - 1]?.text) && neighbor === result[start - 1] ? " " : "") + (isSimple ? `${numerator}/${denominator}` : `(${numerator})/(${denominator})`);
     // A radical sign takes the baseline of its radicand.
     const baseline = result[start - 1]?.text === "√" ? bar.top + MATH_AXIS_HEIGHT * first.size : first.baseline;
-    result.splice(start, end - start, {...(neighbor ?? {...first, baseline, top: first.top + baseline - first.baseline, bottom: baseline}), left: bar.left - 1, right: bar.right + 1, text, order: parts[0][0].order, isStruck: false, unreadableConstruct});
+    result.splice(start, end - start, {...(neighbor ?? {...first, baseline, top: first.top + baseline - first.baseline, bottom: baseline}), left: bar.left - 1, right: bar.right + 1, text, order: parts[0][0].order, isStruck: false, unreadableConstruct: mayBeUnderline ? "fraction or underline" : unreadableConstruct});
   }
   for (const bar of bars) {
     if (listInnerBars(bar, bars, glyphs).some((other) => !joinedBars.has(bar) || !joinedBars.has(other))) findNearestGlyph(result, bar).unreadableConstruct = "nested fraction";
