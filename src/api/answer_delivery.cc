@@ -95,6 +95,8 @@ class AnswerStream final : public SlicedWriter {
         call.request.headers.contains(kContinuationHeader) && !request_->HasLegacyMask()) {
       continuation_.emplace(context.options.continuation_signer);
     }
+    needs_resumed_tokens_ = !may_leave_station && first_token_index_ > 0 &&
+                            call.request.headers.contains(kContinuationHeader);
   }
 
  private:
@@ -102,7 +104,7 @@ class AnswerStream final : public SlicedWriter {
     const size_t index = formatter_.GetTokenCount();
     if (serializer_) {
       WriteChunkPart({});
-    } else if (continuation_update_ && HasCaughtUp()) {
+    } else if ((continuation_update_ || needs_resumed_tokens_) && HasCaughtUp()) {
       WriteContinuationUpdate();
     } else if (dialect_) {
       return WriteNextEvents() || WriteChangedState();
@@ -175,6 +177,10 @@ class AnswerStream final : public SlicedWriter {
   }
 
   void WriteContinuationUpdate() {
+    if (std::exchange(needs_resumed_tokens_, false)) {
+      const Json tokens = std::span(request_->answer).first(committed_token_count_);
+      WriteText(fmt::format(": resumed {}\n", FormatJson({{"token_ids", tokens}})));
+    }
     if (const std::optional<Json> update = std::exchange(continuation_update_, std::nullopt))
       WriteText(fmt::format(": continuation {}\n", FormatJson(*update)));
   }
@@ -286,6 +292,8 @@ class AnswerStream final : public SlicedWriter {
   // Precedes the tokens that it covers. It replaces the client's continuation, so it waits until it
   // covers those of earlier connections.
   std::optional<Json> continuation_update_;
+  // Without updates, a resuming client gets the tokens once, only to compare them with its own.
+  bool needs_resumed_tokens_ = false;
   PeriodicTimer keep_alive_timer_;
   coordinator::Subscription subscription_;
 };

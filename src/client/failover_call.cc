@@ -25,6 +25,7 @@ constexpr auto kOverloadRetryDelay = std::chrono::seconds(1);
 // A station whose coordinators all fail for this long is dark. An election is shorter.
 constexpr Duration kDarkTimeout = std::chrono::seconds(2);
 constexpr std::string_view kContinuationPrefix = "continuation ";
+constexpr std::string_view kResumedPrefix = "resumed ";
 
 Status MakeInterruptionError() { return {StatusCode::kConflict, "interrupted"}; }
 
@@ -187,6 +188,11 @@ Status FailoverCall::StartStream(std::unique_ptr<net::HttpCall> call) {
 
 Status FailoverCall::HandleComment(const StreamEvent& comment,
                                    const std::function<void(const StreamEvent&)>& on_event) {
+  if (comment.data.starts_with(kResumedPrefix)) {
+    const Result<Json> body = ParseJsonObject(comment.data.substr(kResumedPrefix.size()));
+    if (!body.IsOk() || !GetMember(*body, "token_ids").is_array()) return {};
+    return CompareTokens(GetMember(continuation_, "token_ids"), GetMember(*body, "token_ids"));
+  }
   if (!comment.data.starts_with(kContinuationPrefix)) {
     on_event(comment);
     return {};

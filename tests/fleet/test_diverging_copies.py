@@ -12,8 +12,9 @@ from diverging_streams import format_first_stream, format_resumed_stream
 from load_tool.api_client import ApiClient
 
 
+@pytest.mark.parametrize("has_ticket", [True, False])
 @pytest.mark.parametrize(("resumed_ids", "text"), [([1, 2, 3], "ab"), ([1, 7, 3], "a")])
-def test_proxy_resumes_only_a_copy_that_has_its_tokens(resumed_ids, text):
+def test_proxy_resumes_only_a_copy_that_has_its_tokens(resumed_ids, text, has_ticket):
     class Station(BaseHTTPRequestHandler):
         def send_body(self, status, content_type, body):
             self.send_response(status)
@@ -29,7 +30,9 @@ def test_proxy_resumes_only_a_copy_that_has_its_tokens(resumed_ids, text):
 
         def do_GET(self):
             if self.path.endswith("/stream"):
-                self.send_body(200, "text/event-stream", format_resumed_stream(resumed_ids))
+                self.send_body(
+                    200, "text/event-stream", format_resumed_stream(resumed_ids, has_ticket)
+                )
             else:
                 self.send_body(200, "application/json", json.dumps({"peers": []}))
 

@@ -1,5 +1,6 @@
 """A home station gets `keep_prompts_local` while one of its answers is at a peer."""
 
+import json
 from contextlib import suppress
 from pathlib import Path
 
@@ -30,7 +31,7 @@ def list_resumption_updates(client, request_id):
     with client.send_request("GET", f"/v1/requests/{request_id}/stream", None, headers) as response:
         assert response.status == 200
         comments = [event.comment or "" for event in read_server_events(response)]
-    return [comment for comment in comments if comment.startswith("continuation ")]
+    return [comment for comment in comments if comment.startswith(("continuation ", "resumed "))]
 
 
 @pytest.fixture(scope="module")
@@ -73,10 +74,12 @@ def test_proxy_reads_the_record_at_a_read_only_peer(moved_answer):
     assert proxy.get(f"/requests/{request_id}", cast_to=object)["computed_at"] == ["north", "south"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the option turns off the updates")
 def test_resumption_at_home_has_tokens_to_compare(moved_answer):
-    home, _, _, request_id = moved_answer
-    assert list_resumption_updates(home, request_id)
+    home, peer, _, request_id = moved_answer
+    [update] = list_resumption_updates(home, request_id)
+    token_ids = json.loads(update.removeprefix("resumed "))["token_ids"]
+    assert len(token_ids) >= 3
+    assert token_ids == peer.fetch_json(f"/v1/requests/{request_id}")["token_ids"][: len(token_ids)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the saved peer list is outdated")

@@ -9,12 +9,15 @@ from playwright.sync_api import expect
 from diverging_streams import format_first_stream, format_refused_stream, format_resumed_stream
 
 
+@pytest.mark.parametrize("has_ticket", [True, False])
 @pytest.mark.parametrize(("resumed_ids", "text"), [([1, 2, 3], "ab"), ([1, 7, 3], "a")])
-def test_page_resumes_only_a_copy_that_has_its_tokens(page, shared_station, resumed_ids, text):
+def test_page_resumes_only_a_copy_that_has_its_tokens(
+    page, shared_station, resumed_ids, text, has_ticket
+):
     headers = {"Content-Type": "text/event-stream", "X-Request-Id": "first"}
     bodies = {
         "**/v1/chat/completions": format_first_stream(),
-        "**/v1/requests/first/stream": format_resumed_stream(resumed_ids),
+        "**/v1/requests/first/stream": format_resumed_stream(resumed_ids, has_ticket),
     }
     for pattern, body in bodies.items():
         page.route(pattern, lambda route, _, body=body: route.fulfill(headers=headers, body=body))

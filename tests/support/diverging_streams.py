@@ -3,12 +3,11 @@
 import json
 
 
-def _format_stream(token_ids, text, finish_reason):
-    update = {"ticket": "AA==", "token_ids": token_ids}
+def _format_stream(token_ids, text, finish_reason, has_ticket=True):
+    update = {"token_ids": token_ids} | ({"ticket": "AA=="} if has_ticket else {})
+    name = "continuation" if has_ticket else "resumed"
     chunk = {"choices": [{"delta": {"content": text}, "finish_reason": finish_reason}]}
-    return (
-        f": continuation {json.dumps(update)}\nid: {len(token_ids)}\ndata: {json.dumps(chunk)}\n\n"
-    )
+    return f": {name} {json.dumps(update)}\nid: {len(token_ids)}\ndata: {json.dumps(chunk)}\n\n"
 
 
 def format_first_stream():
@@ -16,9 +15,9 @@ def format_first_stream():
     return _format_stream([1, 2], "a", None)
 
 
-def format_resumed_stream(token_ids):
+def format_resumed_stream(token_ids, has_ticket=True):
     """It ends the answer with the text "b"."""
-    return _format_stream(token_ids, "b", "stop") + "data: [DONE]\n\n"
+    return _format_stream(token_ids, "b", "stop", has_ticket) + "data: [DONE]\n\n"
 
 
 def format_refused_stream():

@@ -39,14 +39,18 @@ function describeProgress({phase, queue_position, done_tokens, total_tokens}) {
   if (phase === "recomputing") return translate`Recovering the answer: ${done_tokens} of ${total_tokens} tokens`;
 }
 
-function updateContinuation(turn, update) {
-  const request = turn.requests.at(-1);
-  // A station that has its own copy of the request resumes it without seeing the page's tokens.
-  const receivedIds = (update.ticket && request.continuation?.token_ids) || [];
-  if (receivedIds.some((id, index) => id !== (update.token_ids[index] ?? id))) {
+// A station that has its own copy of the request resumes it without seeing the page's tokens.
+function compareTokens(turn, {token_ids}) {
+  const receivedIds = turn.requests.at(-1).continuation?.token_ids ?? [];
+  if (receivedIds.some((id, index) => id !== (token_ids[index] ?? id))) {
     const notice = translate`Two stations have computed different answers, so this one may be wrong`;
     Object.assign(turn, {outcome: "incomplete", notice});
   }
+}
+
+function updateContinuation(turn, update) {
+  const request = turn.requests.at(-1);
+  if (update.ticket) compareTokens(turn, update);
   const earlierIds = update.ticket ? [] : request.continuation.token_ids;
   request.continuation = {...request.continuation, ...update, token_ids: [...earlierIds, ...update.token_ids]};
 }
@@ -55,6 +59,7 @@ function applyComment(turn, comment) {
   if (comment.startsWith("continuation ")) {
     updateContinuation(turn, JSON.parse(comment.slice("continuation ".length)));
   }
+  if (comment.startsWith("resumed ")) compareTokens(turn, JSON.parse(comment.slice("resumed ".length)));
   if (comment.startsWith("paused: ")) turn.notice = translate`Paused: ${comment.slice("paused: ".length)}`;
   if (comment === "queued") turn.notice = translate`Waiting in the queue`;
   if (comment === "running") turn.notice = "";
