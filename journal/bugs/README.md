@@ -555,6 +555,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [partition-counts-as-relapse](partition-counts-as-relapse.md): One partition triples the hold time
 - [long-gaps-on-overloaded-host](long-gaps-on-overloaded-host.md): Token gaps above 5 s beside a flapping link or a paused store member (open)
 - [partition-triples-hold-time](partition-triples-hold-time.md): One partition can still triple the hold time (open)
+- [short-outages-refuse-required-audit](short-outages-refuse-required-audit.md): Separate short outages added up to the refusal of a required audit
 
 ## Authority was checked once, against a stale copy
 

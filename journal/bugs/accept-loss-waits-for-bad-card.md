@@ -7,6 +7,11 @@
 - **Cost.** None known.
 - **Test.** `test_command_ends_once_no_coordinator_can_recover`.
 
+## A full card
+
+An independent tester of the operator's fixes (a model) found that the command still waited 5 minutes for a full card, whose health reason is `disk_full` and not `disk_error`. It now takes both, and the same test has both.
+The cost is that it also names, and does not wait for, a card with under 256 MiB that could still take the copy.
+
 ## The chosen disk could not be written
 
 - **How it showed.** With a read-only or full card in coordinator 0, the store did not start at all, although the other two disks had the same log.

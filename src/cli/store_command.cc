@@ -33,7 +33,8 @@ StoreProgress GetStoreProgress(const Json& status) {
     }
     const bool has_disk_error =
         std::ranges::any_of(status.at("health_reasons"), [&](const Json& reason) {
-          return reason.at("code") == "disk_error" && reason.at("node") == entry.at("board");
+          return (reason.at("code") == "disk_error" || reason.at("code") == "disk_full") &&
+                 reason.at("node") == entry.at("board");
         });
     ++recovering_count;
     unwritable_count += has_disk_error ? 1 : 0;

@@ -11,7 +11,8 @@ from load_tool.station import get_binary_path
 
 
 @pytest.mark.parametrize("final_state", ["impaired", "other_model", "recovering"])
-def test_command_ends_once_no_coordinator_can_recover(final_state):
+@pytest.mark.parametrize("disk_code", ["disk_error", "disk_full"])
+def test_command_ends_once_no_coordinator_can_recover(final_state, disk_code):
     pending_states = ["recovering", "recovering", final_state]
     # A voter counts as absent after 450 ms without a message, so either call can get a 503.
     refused_methods = {"GET", "POST"}
@@ -41,7 +42,7 @@ def test_command_ends_once_no_coordinator_can_recover(final_state):
                 {"id": index, "board": f"coordinator-{index}", "state": state, "reason": "copying"}
                 for index, state in enumerate(states)
             ]
-            disk_error = {"code": "disk_error", "node": "coordinator-2"}
+            disk_error = {"code": disk_code, "node": "coordinator-2"}
             reasons = [] if pending_states else [disk_error]
             self.send_json({"coordinators": coordinators, "health_reasons": reasons})
 
