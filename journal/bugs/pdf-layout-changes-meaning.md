@@ -86,6 +86,11 @@ Each is an expected failure in `tests/pages/test_estimated_layouts.py`. A rule o
 | `borderless-table-below-a-wider-one` | The empty columns of the previous table | Rows after a subheading |
 | `text-box-of-two-words` | A cell in each line of the paragraph | A column of short cells |
 | `tabbed-value-that-wraps-to-the-margin` | The value's second line in its label | A label of two lines |
+| `fraction-of-words` | Two lines | A signature above its title |
+| `two-borderless-headings-above-three-columns` | No empty column | A title with a date |
+| `merged-borderless-heading-above-a-grid` | The heading in one column only | An empty heading beside it |
+| `overflow-in-narrow-bold-type` | Text that is slightly too wide for a fixed row height, without a mark | A row that just fits |
+| `page-number-directly-below-a-grid` | A needless mark | A total without a label |
 | `title-in-the-second-column` | A needless mark | A heading of that column |
 | `red-first-row` | No color | A red header |
 | `stripes-without-a-legend` | No color | Decorative stripes |

@@ -241,6 +241,20 @@ TEST(SplitTableTest, RowsWithoutNumbersKeepTheSubheadingAndTheHeader) {
               ::testing::StartsWith("Product,Dose,Days\nRice\nTar,banned,none\n"));
 }
 
+TEST(SplitTableTest, KnownIssueCapitalizedRowAfterASubheadingReplacesTheHeader) {
+  const std::string text = "Product,Dose,Days\nMaize\nUrea,120,7\nRice\nTar,Banned,None\n" +
+                           RepeatText("Soap,2,7\n", 99) + "Lastcide,3,21";
+  const std::string passage = FindPassage(SplitTable(text), "Lastcide");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(passage, HasSubstr("Dose")), "Dose");
+}
+
+TEST(SplitTableTest, GroupStaysIfItsSubheadingDoesNotFit) {
+  const std::string text = "Crop,Product,Dose,Notes\n" + RepeatText("Zone ", 38) +
+                           "\nRice,Urea,120\nBeans,Lime,5\n,Lastcide,3," +
+                           RepeatText("Cover it. ", 62);
+  EXPECT_THAT(FindPassage(SplitTable(text), "Lastcide"), HasSubstr("Beans"));
+}
+
 TEST(SplitTableTest, EachPassageHasAllTitleLines) {
   const std::string titles = "Doses for maize\nAll values per plant\nSource: trial\nRevised\n";
   const std::string long_row = "Longcide," + RepeatText("Read the label. ", 60) + ",77\n";

@@ -157,11 +157,11 @@ def make_fraction_pdf(texts, bars):
     return make_pdf([f"ET {' '.join(operators)} BT".encode()])
 
 
-def make_overflowing_row():
+def make_overflowing_row(text="2 L maximum, was 9 L", font="Arial", width=2300):
     """In bold type, the last word wraps to an invisible line. In regular type it fits."""
-    run = make_run("2 L maximum, was 9 L", "<w:rFonts w:ascii='Arial'/><w:b/><w:sz w:val='20'/>")
+    run = make_run(text, f"<w:rFonts w:ascii='{font}'/><w:b/><w:sz w:val='20'/>")
     return make_package(
-        make_table([[EXACT_HEIGHT, "Rye", make_cell(make_paragraph(run))]], [2000, 2300])
+        make_table([[EXACT_HEIGHT, "Rye", make_cell(make_paragraph(run))]], [2000, width])
     )
 
 
@@ -287,6 +287,21 @@ AMBIGUOUS_CASES = {
 }
 
 MISREAD_CASES = {
+    "two-borderless-headings-above-three-columns": (
+        "a.pdf",
+        format_grid("~Product|~|~Maize", "Neem|yes|no", "Soap|no|yes"),
+        "Product | | Maize",
+    ),
+    "merged-borderless-heading-above-a-grid": (
+        "a.pdf",
+        format_grid("~Crop|~Dry|~Wet", *DOSE_GRID).replace("''>Dry", "'' colspan=2>Dry"),
+        "Dry | Dry | Wet",
+    ),
+    "overflow-in-narrow-bold-type": (
+        "a.docx",
+        make_overflowing_row("Maximum dose per hectare", "Arial Narrow", 2211),
+        "[unreadable: cut-off text]",
+    ),
     "fraction-of-words": (
         "a.pdf",
         make_fraction_pdf([(100, 707.5, "Weight"), (106, 692.5, "Area")], [(100, 702.3, 36)]),
@@ -431,6 +446,7 @@ ORDINARY_CASES = {
 }
 
 NEEDLESSLY_MARKED_CASES = {
+    "page-number-directly-below-a-grid": ("a.pdf", format_grid(*DOSE_GRID, "~|~|~|~1 / 3")),
     "title-in-the-second-column": (
         "a.pdf",
         make_borderless_table([["", "Soil"], *DOSE_ROWS], [50, 140, 230]),
@@ -495,9 +511,21 @@ def test_title_of_two_cells_gets_no_column_of_its_grid(page, page_station):
 def test_title_with_a_tab_stays_above_its_grid(page, page_station):
     open_page(page, page_station.replicas[0])
     source = "".join(
-        f"<p style='display:flex;gap:150px'><span>Farm: {farm}</span><span>Date: 12 May</span></p>"
-        + format_grid("Product|Dose", f"Urea|{dose}", "Lime|9").replace("break-after:page", "")
+        f"<p style='margin:8px 0'>Farm: {farm}<span style='position:absolute;left:180px'>"
+        "Date: 12 May</span></p>"
+        + format_grid("Product|Dose|Days", f"Urea|{dose}|7").replace("break-after:page", "")
         for farm, dose in [("Kibo", 120), ("Meru", 80)]
     )
     text = read_source(page, "a.pdf", source)
     assert text.index("Kibo") < text.index("120") < text.index("Meru") < text.index("80"), text
+
+
+# Not strict, because the position of the root's bar depends on the installed math fonts.
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="journal/bugs/pdf-mathml-radicand-struck-out.md"
+)
+def test_mathml_radicand_is_not_struck_out(page, page_station):
+    open_page(page, page_station.replicas[0])
+    formula = "<mi>S</mi><mo>=</mo><mfrac><mn>12</mn><msqrt><mi>n</mi></msqrt></mfrac>"
+    source = f"<p>The standard error is</p><math display=block>{formula}</math><p>for each plot."
+    assert "struck out" not in read_source(page, "a.pdf", source)

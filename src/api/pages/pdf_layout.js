@@ -77,12 +77,23 @@ function markRowsBesideGrid(block, above, below) {
   if (isAboveGrid && mayHeadGridColumns(block.rows.at(-1).sourceRow, below)) markShortRows(block.rows.slice(-1), below);
 }
 
+// Returns the runs of `lines` that none of `gridTables` interrupts, so that no row has lines on both sides of a grid.
+function splitLinesAtGrids(lines, gridTables) {
+  const runs = [[]];
+  for (const line of lines) {
+    if (gridTables.some(({top, bottom}) => runs.at(-1).at(-1)?.baseline < top && line.baseline > bottom)) runs.push([]);
+    runs.at(-1).push(line);
+  }
+  return runs;
+}
+
 // Returns the blocks of one column of text from the top. A table with a grid, and a tall picture, share no line.
 function layOutFlow(flow, page, context) {
   const separateBlocks = flow.filter(({table, isTall}) => table || isTall);
   const textBoxes = extractTextBoxes(listLines(flow.filter(({table, isTall}) => !table && !isTall), page));
   const gridTables = separateBlocks.flatMap(({table}) => table ?? []);
-  const blocks = [...listBlocks(listRows(textBoxes.lines, page.ruleIndex), page.fillIndex, context, gridTables), ...textBoxes.blocks];
+  const rows = splitLinesAtGrids(textBoxes.lines, gridTables).flatMap((lines) => listRows(lines, page.ruleIndex));
+  const blocks = [...listBlocks(rows, page.fillIndex, context, gridTables), ...textBoxes.blocks];
   for (const chunk of separateBlocks) blocks.push(chunk.table ?? {top: chunk.top, text: formatChunk(chunk)});
   blocks.sort((a, b) => a.top - b.top).forEach((block, index) => alignWithGrid(block, blocks[index + 1]));
   blocks.forEach((block, index) => markRowsBesideGrid(block, blocks[index - 1], blocks[index + 1]));
