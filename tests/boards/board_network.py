@@ -14,7 +14,7 @@ import pytest
 
 from load_tool.api_client import CONNECTION_ERRORS, HttpStatusError
 from load_tool.checker import compute_reference_answers
-from load_tool.processes import wait_until
+from load_tool.processes import find_descendants, wait_until
 from load_tool.station import Station, get_binary_path, run_command
 
 CLONE_NEWNET = 0x40000000
@@ -101,9 +101,16 @@ class Board:
         return self
 
     def switch_off(self):
-        if self._process:
-            self._process.kill()
-            self._process.wait()
+        """Also waits for the nodes and etcd, which hold ports and write files until they end."""
+        if self._process is None or self._process.poll() is not None:
+            return
+        descendants = find_descendants(self._process.pid)
+        self._process.kill()
+        self._process.wait()
+        wait_until(
+            lambda: not any(process.is_running() for process in descendants),
+            f"the processes of board {self.serial} end",
+        )
 
     def cut_power(self):
         """Stops the board, and removes the coordinator's address that its agent has added."""

@@ -97,6 +97,19 @@ def find_children(parents: Iterable[Process]) -> dict[Process, Process]:
     return parent_by_child
 
 
+def find_descendants(pid: int) -> list[Process]:
+    """Reads only the files of those processes, so it is quick enough to precede a timed signal."""
+    child_pids: list[int] = []
+    with suppress(OSError):
+        for thread_id in os.listdir(f"/proc/{pid}/task"):
+            with suppress(OSError):
+                text = Path(f"/proc/{pid}/task/{thread_id}/children").read_text()
+                child_pids += map(int, text.split())
+    return [
+        each for child in child_pids for each in (find_process(child), *find_descendants(child))
+    ]
+
+
 class ProcessThrottle:
     """Lets `processes` run for `cpu_fraction` of each period, by SIGSTOP and SIGCONT.
 
