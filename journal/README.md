@@ -160,6 +160,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [emulated-hardware](emulated-hardware.md): emulating a switch and slow cores
 - [baseline](baseline.md): the first version that ran the main job
 - [earlier-figures](earlier-figures.md): the published speeds of versions 0.2.0 to 0.4.0
+- [figures-of-0.5.0](figures-of-0.5.0.md): the published speeds of version 0.5.0 and of early commits of 0.6.0, with a peer, a surge, kernels and power cuts
 - [closing-measurements](closing-measurements.md): the secondary targets against 0.4.0, and which of them are missed
 - [first-release-figures](first-release-figures.md): the speeds and targets of version 0.1.0
 - [tail](tail.md): the cost of faults, a slow board, a lost leader and long prompts

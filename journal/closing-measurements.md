@@ -1,6 +1,6 @@
 # The secondary targets against 0.4.0
 
-[performance.md](../docs/performance.md#version-050) has every run, with its commit and command. Each measure alternated three times on an idle Zen 3, and every checked token equalled the reference.
+[figures-of-0.5.0](figures-of-0.5.0.md#version-050) has every run, with its commit and command. Each measure alternated three times on an idle Zen 3, and every checked token equalled the reference.
 Most runs have few layers and windows of seconds, so that all of them fitted into two hours. Repetitions differ by up to a third, and those of long contexts by up to a half.
 
 | Target | Layers | Result, by medians | Met |

@@ -31,7 +31,7 @@ Only the chosen ones were built, unless a row has a measurement.
 
 ## Measurements
 
-[performance.md](../docs/performance.md#the-library) has the figures on a station. In `library_benchmark`, questions of 2, 8 and 500 words took 9, 16 and 28 ms of CPU time on average.
+[figures-of-0.5.0](figures-of-0.5.0.md#the-library) has the figures on a station. In `library_benchmark`, questions of 2, 8 and 500 words took 9, 16 and 28 ms of CPU time on average.
 Their slowest wall times were 112, 101 and 474 ms, at a load of about 300 on 32 cores. No board has been measured.
 
 ## Failures and wrong guesses

@@ -80,7 +80,7 @@ workers reached 2.1 tokens/s for one request and 8.7 for 25; it was not run on t
 | The same for 8-bit shards | 80% | 22 to 42%; 58 to 80% | No |
 
 Memory bandwidth causes most of the misses: each owner's pass reads every shard for only 8 rows.
-[journal/speed.md](speed.md) has the profile, and [Kernels](../docs/performance.md#kernels) the kernels on one core.
+[journal/speed.md](speed.md) has the profile, and [Kernels](figures-of-0.5.0.md#kernels) the kernels on one core.
 
 On Zen 3, a board at half speed costs at most 4% of the throughput, and killing the leader during a burst
 delays a stream by at most 2.6 s ([journal/tail.md](tail.md)). Without multicast, 25 requests decode 38

@@ -33,7 +33,7 @@ The gate makes the purge unnecessary for a flipped bit, since no block of damage
 
 ## Cost
 
-[performance.md](../docs/performance.md#self-check) has the final figures and their method: 25 requests lose 2 to 4% of their rate when all nodes share three cores.
+[figures-of-0.5.0](figures-of-0.5.0.md#self-check) has the final figures and their method: 25 requests lose 2 to 4% of their rate when all nodes share three cores.
 The earlier versions had the same method, on a machine whose load varied:
 
 | Version | First token of one request, ms | Tokens/s of 25 requests | 0.4.0 in the alternating runs |

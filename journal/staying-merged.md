@@ -90,7 +90,7 @@ percentile on half of the devices, and the slowest device of a round was the sam
 
 ## The whole model
 
-[performance.md](../docs/performance.md#version-050) has three alternating runs of 73741fa6 against 0f04fac, with 40 layers and every token checked. The three pairs give 1.20, 1.36 and 1.19 times the rate for 25 answers, 1.25, 1.10 and 1.03
+[figures-of-0.5.0](figures-of-0.5.0.md#version-050) has three alternating runs of 73741fa6 against 0f04fac, with 40 layers and every token checked. The three pairs give 1.20, 1.36 and 1.19 times the rate for 25 answers, 1.25, 1.10 and 1.03
 times for one, and 0.89, 0.88 and 0.96 times the p99 of a quarter-length burst. **The targets are missed, and the burst is no better than at eecc5fa.** One burst had a token gap of 10.2 s, which is about a round's attempt timeout. Its logs were not kept; [the probable cause](bugs/takeover-waits-for-prompts.md) was another.
 
 ## What binds

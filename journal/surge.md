@@ -82,7 +82,7 @@ The smallest cluster for it has 40 machines of 2 cores. Two runs at a time share
 
 ## The answer
 
-They do, after one change. [performance.md](../docs/performance.md#a-surge) has the conditions and the figures. 0.4.0 has one run of each kind, and this version one with the outage.
+They do, after one change. [figures-of-0.5.0](figures-of-0.5.0.md#a-surge) has the conditions and the figures. 0.4.0 has one run of each kind, and this version one with the outage.
 
 The first run, at 2e7454ea and with the dark station, had a p99 of 339 s. The 200 questions of the other stations took longer than with 0.4.0, which never moves a job. Each station computed about 2,400 prompt
 tokens and 3,800 answer tokens, and *recomputed* about 6,000. The median token gap was the expected 0.28 s, but every answer kept stopping for 6 to 10 s behind the prefill of a job that had just moved in.

@@ -295,6 +295,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [update-waits-for-drain-without-store](update-waits-for-drain-without-store.md): `station update --all-at-once` waited for a drain that a station without its store cannot start
 - [upload-restarts-from-zero](upload-restarts-from-zero.md): A restart of the receiving coordinator repeated the whole upload of a model
 - [stalled-coordinator-restarts-with-clients](stalled-coordinator-restarts-with-clients.md): A rolling update restarted a briefly stalled coordinator while it had clients
+- [returning-coordinator-deadlocks-model-undo](returning-coordinator-deadlocks-model-undo.md): A coordinator that returns while a model change is undone pauses the station (open)
 
 ## The operator's directory was a second source of truth
 
@@ -756,6 +757,14 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [library-group-rows-do-not-fit](library-group-rows-do-not-fit.md): Long rows of ended groups pushed the current crop out of a passage
 - [library-row-loses-subheading](library-row-loses-subheading.md): Later passages repeated a dose without its subheading
 - [library-long-row-labeled-by-other-row](library-long-row-labeled-by-other-row.md): A long row got the cells of another row as labels
+- [pdf-invoice-and-signature-false-warning](pdf-invoice-and-signature-false-warning.md): An invoice's totals and a signature line got needless marks
+- [pdf-table-titles-leave-their-tables](pdf-table-titles-leave-their-tables.md): Titles with a tab left their bordered tables
+- [pdf-fraction-of-roots-loses-bar](pdf-fraction-of-roots-loses-bar.md): A fraction of two roots arrived as a product
+- [pdf-underlined-heading-becomes-fraction](pdf-underlined-heading-becomes-fraction.md): An underlined heading above its unit became a fraction
+- [pdf-mathml-radicand-struck-out](pdf-mathml-radicand-struck-out.md): A letter under a MathML root arrives as struck out (open)
+- [library-long-row-loses-headings](library-long-row-loses-headings.md): A long row lost its headings
+- [library-title-displaces-header](library-title-displaces-header.md): A title of two cells displaced a table's header
+- [library-banned-rows-change-crop](library-banned-rows-change-crop.md): Rows without numbers gave a dose another crop
 
 ## The plan differed from the boards
 
@@ -846,3 +855,4 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [tests-tolerate-demotions](tests-tolerate-demotions.md): Cluster tests tolerated false demotions
 - [adoption-test-assumed-placement](adoption-test-assumed-placement.md): The test of an adopted job assumed its placement
 - [boot-test-counted-empty-file](boot-test-counted-empty-file.md): The test of a boot counted an unwritten file as saved
+- [board-tests-restart-before-nodes-end](board-tests-restart-before-nodes-end.md): Tests of boards continued before a killed board's nodes had ended
