@@ -8,4 +8,5 @@
 - **Rejected.** The errors in the text of each poll, because a changed text restarts the timeout. `CODEDLM_CA_FILE` instead of the system's CAs, because a revocation would then miss a station with a public certificate.
 - **Cost.** A second TLS handshake for each call to a station that only `CODEDLM_CA_FILE` certifies.
 - **Open.** The other coordinators' files and the certificate's issuer are not checked before the rollout. `test_update_refuses_a_certificate_that_lacks_another_host` is expected to fail.
+  So is `test_command_for_a_cooperative_trusts_the_ca_file_option`, because the clients for a cooperative's stations get the variable, but not `--ca-file`.
 - **Tests.** `test_update_refuses_a_certificate_that_lacks_the_host`, `test_update_names_a_certificate_that_it_does_not_trust` and `test_operator_commands_trust_the_ca_file_variable`.

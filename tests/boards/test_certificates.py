@@ -315,6 +315,17 @@ def test_update_refuses_a_certificate_that_lacks_another_host(network, monkeypat
         update_with_own_certificate(network, monkeypatch, f"IP:{COORDINATOR_HOSTS[0]}")
 
 
+@requires_root
+@pytest.mark.xfail(strict=True, raises=LoadToolError, reason="--ca-file is not passed on")
+def test_command_for_a_cooperative_trusts_the_ca_file_option(network, monkeypatch):
+    network.set_up_minimal_station(1)
+    cooperative_arguments = ("Ana", "--cooperative", "cooperative")
+    network.run_codedlm("key", "create", *cooperative_arguments)
+    update_with_own_certificate(network, monkeypatch, f"IP:{COORDINATOR_HOSTS[0]}")
+    monkeypatch.delenv("SSL_CERT_FILE")
+    network.run_codedlm("key", "revoke", *cooperative_arguments, "--ca-file", "own.pem")
+
+
 def renew_with_clock_offset(network, offset_days):
     arguments = ("cooperative", "renew", "--cooperative", network.directory / "cooperative")
     run_command(*make_clock_launcher(days=offset_days), get_binary_path(), *arguments)
