@@ -520,6 +520,17 @@ def test_title_with_a_tab_stays_above_its_grid(page, page_station):
     assert text.index("Kibo") < text.index("120") < text.index("Meru") < text.index("80"), text
 
 
+def test_title_with_a_gap_stays_above_a_grid_of_two_columns(page, page_station):
+    open_page(page, page_station.replicas[0])
+    source = "".join(
+        f"<p style='display:flex;gap:150px'><span>Farm: {farm}</span><span>Date: 12 May</span></p>"
+        + format_grid("Product|Dose", f"Urea|{dose}", "Lime|9").replace("break-after:page", "")
+        for farm, dose in [("Kibo", 120), ("Meru", 80)]
+    )
+    text = read_source(page, "a.pdf", source)
+    assert text.index("Kibo") < text.index("120") < text.index("Meru") < text.index("80"), text
+
+
 # Not strict, because the position of the root's bar depends on the installed math fonts.
 @pytest.mark.xfail(
     strict=False, raises=AssertionError, reason="journal/bugs/pdf-mathml-radicand-struck-out.md"
