@@ -531,12 +531,12 @@ def test_title_with_a_gap_stays_above_a_grid_of_two_columns(page, page_station):
     assert text.index("Kibo") < text.index("120") < text.index("Meru") < text.index("80"), text
 
 
-# Not strict, because the position of the root's bar depends on the installed math fonts.
 @pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bugs/pdf-mathml-radicand-struck-out.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/pdf-mathml-radicand-struck-out.md"
 )
 def test_mathml_radicand_is_not_struck_out(page, page_station):
     open_page(page, page_station.replicas[0])
     formula = "<mi>S</mi><mo>=</mo><mfrac><mn>12</mn><msqrt><mi>n</mi></msqrt></mfrac>"
-    source = f"<p>The standard error is</p><math display=block>{formula}</math><p>for each plot."
+    math = f"<math display=block style='font-family: Liberation Serif'>{formula}</math>"
+    source = f"<p>The standard error is</p>{math}<p>for each plot."
     assert "struck out" not in read_source(page, "a.pdf", source)
