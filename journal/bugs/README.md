@@ -765,6 +765,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [library-long-row-loses-headings](library-long-row-loses-headings.md): A long row lost its headings
 - [library-title-displaces-header](library-title-displaces-header.md): A title of two cells displaced a table's header
 - [library-banned-rows-change-crop](library-banned-rows-change-crop.md): Rows without numbers gave a dose another crop
+- [library-second-table-gets-first-header](library-second-table-gets-first-header.md): A second table was served under the first table's header
 
 ## The plan differed from the boards
 

@@ -248,6 +248,25 @@ TEST(SplitTableTest, KnownIssueCapitalizedRowAfterASubheadingReplacesTheHeader) 
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(passage, HasSubstr("Dose")), "Dose");
 }
 
+std::string FindPassageOfSecondTable(const std::string& header) {
+  const std::string text = "Fertilizer,Dose,Days\nSowing\nUrea,120,7\nHerbicides\n" + header +
+                           "\nBefore\nAtrazine,3,4\nAfter\n" + RepeatText("Soap,2,7\n", 99) +
+                           "Lastcide,5,21";
+  return FindPassage(SplitTable(text), "Lastcide");
+}
+
+TEST(SplitTableTest, SecondTableWithLowercaseHeadingsKeepsItsHeader) {
+  for (const char* header : {"Name,ml per knapsack,Days", "Sample,pH,meq/kg", "Name,litres,Days"}) {
+    EXPECT_THAT(FindPassageOfSecondTable(header),
+                ::testing::AllOf(HasSubstr(header), Not(HasSubstr("Dose"))));
+  }
+}
+
+TEST(SplitTableTest, KnownIssueSecondTableWithOnlyLowercaseWordsGetsTheFirstHeader) {
+  const std::string passage = FindPassageOfSecondTable("Name,litres,days");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(passage, Not(HasSubstr("Dose"))), "Dose");
+}
+
 TEST(SplitTableTest, GroupStaysIfItsSubheadingDoesNotFit) {
   const std::string text = "Crop,Product,Dose,Notes\n" + RepeatText("Zone ", 38) +
                            "\nRice,Urea,120\nBeans,Lime,5\n,Lastcide,3," +

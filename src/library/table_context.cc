@@ -117,14 +117,16 @@ std::string FormatGroupName(const TableRow& group_row, const TableRow& next_row)
   return name + "\n";
 }
 
-// Whether a cell of `row` starts with a lowercase letter below a capitalized cell of `header`.
-bool HasLowercaseCell(const TableRow& row, const TableRow& header) {
-  for (size_t index = 1; index < std::min(row.cells.size(), header.cells.size()); ++index) {
-    if (std::islower(static_cast<uint8_t>(row.cells[index][0])) != 0 &&
-        std::isupper(static_cast<uint8_t>(header.cells[index][0])) != 0)
-      return true;
+// Whether `row` has only lowercase words, and at least two, below capitalized cells of `header`.
+// Headings such as "pH" and "ml per knapsack" are no such words.
+bool HasOnlyLowercaseWords(const TableRow& row, const TableRow& header) {
+  const size_t cell_count = std::min(row.cells.size(), header.cells.size());
+  for (size_t index = 1; index < cell_count; ++index) {
+    if (row.cells[index].find_first_not_of("abcdefghijklmnopqrstuvwxyz") != std::string::npos ||
+        std::isupper(static_cast<uint8_t>(header.cells[index][0])) == 0)
+      return false;
   }
-  return false;
+  return cell_count > 2;
 }
 
 bool IsSingleCellRow(const TableRow* row) { return row->cells.size() < 2; }
@@ -190,7 +192,7 @@ bool TableContext::IsBodyRowAfterSubheading(const TableRow& row) const {
   const bool has_subheading = std::ranges::any_of(header_, IsSingleCellRow) ||
                               std::ranges::any_of(inner_headers_, IsSingleCellRow);
   return has_subheading && !has_empty_row_ && row.cells[0] != header_[0]->cells[0] &&
-         HasLowercaseCell(row, *header_[0]);
+         HasOnlyLowercaseWords(row, *header_[0]);
 }
 
 void TableContext::StartTable(const TableRow& row) {
