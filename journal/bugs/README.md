@@ -470,6 +470,7 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [page-misses-audit-of-quarantined-peer](page-misses-audit-of-quarantined-peer.md): The page cannot ask a peer in quarantine for its audit
 - [webui-photo-breaks-chat](webui-photo-breaks-chat.md): One photo in Open WebUI failed every later question of its chat
 - [webui-omits-attachment](webui-omits-attachment.md): Without an embedding model, Open WebUI sent a question without its attachment
+- [audit-of-other-copy-passes](audit-of-other-copy-passes.md): The page and the proxy reported the audit of another station's copy
 
 ## Memory damage and evidence
 

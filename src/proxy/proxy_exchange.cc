@@ -46,6 +46,30 @@ bool IsBatchCall(const net::HttpRequest& request) {
          request.path.find("/batches") != std::string::npos;
 }
 
+bool IsRecordRead(const net::HttpRequest& request) {
+  return request.method == "GET" && !request.path.ends_with("/stream");
+}
+
+// Unless `record_peer_name` is empty, only that peer may give the record. Another station's copy of
+// the request can have other tokens, and so another audit.
+net::HttpResponse FetchResponse(client::FailoverCall& call, const std::string& record_peer_name) {
+  Result<net::HttpResponse> result = call.FetchResponse();
+  if (!result.IsOk()) {
+    return api::MakeErrorResponse(
+        {503, "unavailable",
+         "the proxy reaches no coordinator: " + result.GetStatus().GetMessage()});
+  }
+  const client::PeerStation* peer = call.GetRoute().GetPeer();
+  if (record_peer_name.empty() || result->status != 200 ||
+      (peer != nullptr && peer->name == record_peer_name))
+    return *std::move(result);
+  call.TakeDelivery();  // The client has not read that copy.
+  return api::MakeErrorResponse(
+      {503, "unavailable",
+       fmt::format("the proxy cannot reach station {}, which served this request",
+                   record_peer_name)});
+}
+
 // No blank line follows a comment, because OpenAI's Python client would take it as an empty event.
 std::string FormatEvent(const client::StreamEvent& event) {
   if (event.is_comment) return fmt::format(": {}\n", event.data);
@@ -134,13 +158,9 @@ void ProxyExchange::ForwardRequest(net::HttpRequest request) {
            "GET /v1/requests/ID/stream"}));
     });
   }
+  const std::string record_peer_name = IsRecordRead(request) ? options_.peer_name : "";
   client::FailoverCall call(client_, std::move(request), std::move(options));
-  Result<net::HttpResponse> result = call.FetchResponse();
-  net::HttpResponse response = result.IsOk()
-                                   ? *std::move(result)
-                                   : api::MakeErrorResponse({503, "unavailable",
-                                                             "the proxy reaches no coordinator: " +
-                                                                 result.GetStatus().GetMessage()});
+  net::HttpResponse response = FetchResponse(call, record_peer_name);
   RemoveConnectionHeaders(response.headers);
   if (!call.HasStream()) {
     ReportCorrection(call.GetRoute().GetPeer(), response.body);

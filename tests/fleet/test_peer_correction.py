@@ -51,3 +51,31 @@ def test_proxy_reads_a_correction_at_a_peer(tiny_model, tmp_path, monkeypatch):
             restore_power(north)
             correction_id = client.fetch_json(path)["correction"]
             assert call_api(client, "GET", f"/v1/requests/{correction_id}").status == 200
+
+
+def test_proxy_gives_no_record_of_another_copy(tiny_model, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    options_by_name = {
+        "north": ("--faulty-devices", "--coordinator-option", "min_local_job_count=8"),
+        "south": (),
+    }
+    with start_cooperative(tiny_model, tmp_path / "cooperative", options_by_name) as started:
+        (north, south), key = started
+        stalls = {"stall_probability": 1, "stall_min_ms": 5, "stall_max_ms": 5}
+        north.set_device_fault(north.devices[0], "throttle", stalls)
+        home = connect_member(north, key)
+        with start_proxy(home) as proxy:
+            client = ApiClient(str(proxy.base_url).removesuffix("/v1/"), key)
+            stream = proxy.completions.create(**REQUEST | {"max_tokens": 120}, stream=True)
+            chunks = [next(stream) for _ in range(10)]
+            cut_power(north)
+            chunks += stream
+            assert chunks[-1].computed_at == ["north", "south"]
+            path = f"/v1/requests/{chunks[0].id}"
+            restore_power(north)
+            assert home.fetch_json(path)["computed_at"] == ["north"]
+
+            cut_power(south)
+            assert call_api(client, "GET", path).status == 503
+            restore_power(south)
+            assert client.fetch_json(path)["computed_at"] == ["north", "south"]

@@ -25,6 +25,8 @@ def test_page_resumes_only_a_copy_that_has_its_tokens(
     ask_question(page, "Frost?")
     if text == "a":
         expect(page.get_by_text("Two stations have computed different answers")).to_be_visible()
+        expect(page.get_by_text("Audit failed")).to_be_visible()
+        expect(page.get_by_role("button", name="Continue")).to_be_hidden()
     expect(page.locator(".answer-text")).to_have_text(text)
 
 

@@ -45,6 +45,7 @@ function compareTokens(turn, {token_ids}) {
   if (receivedIds.some((id, index) => id !== (token_ids[index] ?? id))) {
     const notice = translate`Two stations have computed different answers, so this one may be wrong`;
     Object.assign(turn, {outcome: "incomplete", notice});
+    turn.requests.at(-1).audit = "failed"; // The audit of the station's copy says nothing of these tokens.
   }
 }
 
