@@ -8,5 +8,6 @@
   The first rule covers a long audit on an otherwise idle station. The second covers outages less than 10 s apart, between which other audits finish.
 - **Cost.** If outages are over 10 s apart, or other audits advance between them, this clock no longer refuses a request whose own replay they keep discarding. Its stalled time applies as it did before 73a98f84.
   Each tick chooses the auditors of a withheld request up to twice more. Rounds, heartbeats and stored data are unchanged.
+- **Open.** A later tester (a model) showed that cost: a long request had neither a token nor a refusal after 133 s, at a timeout of 30 s. `KnownIssueAuditThatOutagesKeepDiscardingHasNoOutcome` shows it.
 - **Measured.** The tester's script now completes the request after three outages. 100 further event orders of each of the earlier bug's three seeds pass, with the same checker.
 - **Tests.** `WithheldAnswerTest.OutagesDoNotAddUpAcrossPeriodsWithStableAuditors` and `OutagesDoNotAddUpWhileOtherAuditsAdvance` both fail without the fix. `SimulatorTest.WithheldTokensDoNotHideAnOutage` is unchanged.

@@ -1,5 +1,7 @@
 """The proxy and the correction of an answer that a peer station has served."""
 
+import pytest
+
 from api_support import call_api, start_proxy
 from audit_support import start_miscomputing
 from cooperative_support import (
@@ -53,7 +55,9 @@ def test_proxy_reads_a_correction_at_a_peer(tiny_model, tmp_path, monkeypatch):
             assert call_api(client, "GET", f"/v1/requests/{correction_id}").status == 200
 
 
-def test_proxy_gives_no_record_of_another_copy(tiny_model, tmp_path, monkeypatch):
+@pytest.fixture
+def continued_answer(tiny_model, tmp_path, monkeypatch):
+    """Yields once the home station has its own copy of an answer that its peer has finished."""
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     options_by_name = {
         "north": ("--faulty-devices", "--coordinator-option", "min_local_job_count=8"),
@@ -65,7 +69,6 @@ def test_proxy_gives_no_record_of_another_copy(tiny_model, tmp_path, monkeypatch
         north.set_device_fault(north.devices[0], "throttle", stalls)
         home = connect_member(north, key)
         with start_proxy(home) as proxy:
-            client = ApiClient(str(proxy.base_url).removesuffix("/v1/"), key)
             stream = proxy.completions.create(**REQUEST | {"max_tokens": 120}, stream=True)
             chunks = [next(stream) for _ in range(10)]
             cut_power(north)
@@ -74,8 +77,20 @@ def test_proxy_gives_no_record_of_another_copy(tiny_model, tmp_path, monkeypatch
             path = f"/v1/requests/{chunks[0].id}"
             restore_power(north)
             assert home.fetch_json(path)["computed_at"] == ["north"]
+            yield home, south, ApiClient(str(proxy.base_url).removesuffix("/v1/"), key), path
 
-            cut_power(south)
-            assert call_api(client, "GET", path).status == 503
-            restore_power(south)
-            assert client.fetch_json(path)["computed_at"] == ["north", "south"]
+
+def test_proxy_gives_no_record_of_another_copy(continued_answer):
+    _, peer_station, client, path = continued_answer
+    cut_power(peer_station)
+    assert call_api(client, "GET", path).status == 503
+    restore_power(peer_station)
+    assert client.fetch_json(path)["computed_at"] == ["north", "south"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the proxy keeps no durable state")
+def test_restarted_proxy_gives_no_record_of_another_copy(continued_answer):
+    home, _, _, path = continued_answer
+    with start_proxy(home) as proxy:
+        record = proxy.get(path.removeprefix("/v1"), cast_to=object)
+    assert record["computed_at"] == ["north", "south"]

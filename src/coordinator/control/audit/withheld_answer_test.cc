@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/audit/audit_fixture.h"
 
@@ -171,6 +172,20 @@ TEST_F(WithheldAnswerTest, OutagesDoNotAddUpWhileOtherAuditsAdvance) {
   }
   for (FakeEngine& engine : engines_) engine.waiting_id.clear();
   ExpectFullAnswer(stream, spec);
+}
+
+TEST_F(WithheldAnswerTest, KnownIssueAuditThatOutagesKeepDiscardingHasNoOutcome) {
+  const Stream& stream = WithholdAnswer(MakeSpec(5));
+  for (FakeEngine& engine : engines_) engine.waiting_id = id_;
+  SetEnginesStuck(false);
+  for (int count = 0; count < 40; ++count) {
+    SetPauseReason("too few devices");
+    RunFor(4.5);
+    SetPauseReason("");
+    SubmitRequest(0, MakeSpec(5, "other"));
+    RunFor(5);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stream.outcome, RequestState::kRefused), "stream.outcome");
 }
 
 TEST_F(WithheldAnswerTest, TimeBehindOtherAuditsIsNoStall) {
