@@ -859,3 +859,4 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [boot-test-counted-empty-file](boot-test-counted-empty-file.md): The test of a boot counted an unwritten file as saved
 - [board-tests-restart-before-nodes-end](board-tests-restart-before-nodes-end.md): Tests of boards continued before a killed board's nodes had ended
 - [page-tests-depend-on-fonts](page-tests-depend-on-fonts.md): The tests of printed pages needed a font that no script installed
+- [recovery-test-loses-a-write](recovery-test-loses-a-write.md): The test of the library after a recovery failed once in eight runs

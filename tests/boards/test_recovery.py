@@ -285,9 +285,9 @@ def test_enrolled_code_that_the_station_lacks_gives_no_coordinator_its_files(net
 
 def test_recovery_gives_the_station_the_current_library(network):
     coordinators = network.set_up_minimal_station(3)
-    coordinators[0].cut_power()
     for board in coordinators[1:]:
         board.break_down()
+    coordinators[0].cut_power()  # Last, so that it lacks no write of the store.
     (network.directory / "rust.txt").write_text("Against rust, spray 2.5 kg/ha.")
     with pytest.raises(LoadToolError, match="no station has it"):
         network.run_codedlm("library", "add", "rust.txt", "--cooperative", "cooperative")
