@@ -94,3 +94,12 @@ def test_restarted_proxy_gives_no_record_of_another_copy(continued_answer):
     with start_proxy(home) as proxy:
         record = proxy.get(path.removeprefix("/v1"), cast_to=object)
     assert record["computed_at"] == ["north", "south"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the proxy keeps the peer's name")
+def test_proxy_gives_the_record_of_a_copy_that_it_has_replayed(continued_answer):
+    _, peer_station, client, path = continued_answer
+    cut_power(peer_station)
+    with client.send_request("GET", f"{path}/stream") as response:
+        response.read()
+    assert call_api(client, "GET", path).status == 200

@@ -30,6 +30,24 @@ def test_page_resumes_only_a_copy_that_has_its_tokens(
     expect(page.locator(".answer-text")).to_have_text(text)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no audit follows different tokens")
+def test_page_follows_the_correction_of_a_diverged_copy(page, shared_station):
+    headers = {"Content-Type": "text/event-stream", "X-Request-Id": "first"}
+    headers |= {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
+    bodies = {
+        "**/v1/chat/completions": format_first_stream(),
+        "**/v1/requests/first/stream": format_resumed_stream([1, 7, 3]),
+    }
+    for pattern, body in bodies.items():
+        page.route(pattern, lambda route, _, body=body: route.fulfill(headers=headers, body=body))
+    record = {"audit": "failed", "correction": "second", "state": "completed"}
+    page.route("**/v1/requests/first", lambda route: route.fulfill(json=record))
+    page.route("**/v1/requests/second", lambda route: route.fulfill(json={"state": "running"}))
+    open_page(page, shared_station.replicas[0])
+    ask_question(page, "Frost?")
+    expect(page.get_by_text("The right answer is being computed")).to_be_visible(timeout=10_000)
+
+
 def test_page_without_peers_requests_updates_at_a_resumption(page, shared_station):
     headers = {"Content-Type": "text/event-stream", "X-Request-Id": "first"}
     page.route(
