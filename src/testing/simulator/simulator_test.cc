@@ -52,6 +52,15 @@ class SimulatorTest : public ::testing::Test {
       EXPECT_EQ(simulator_.RunScenario(scenario).violation, "") << seed << " as " << scenario.seed;
   }
 
+  // Returns the first violation among up to `order_count` event orders of `scenario`.
+  std::string FindViolationInEventOrders(Scenario scenario, uint64_t order_count) const {
+    for (uint64_t count = 0; count < order_count; ++count, ++scenario.seed) {
+      std::string violation = simulator_.RunScenario(scenario).violation;
+      if (!violation.empty()) return violation;
+    }
+    return {};
+  }
+
   const Simulator simulator_;
 };
 
@@ -347,6 +356,23 @@ TEST_F(SimulatorTest, NothingDependsOnAFaultyBoardAfterItsQuarantineOrReplacemen
 TEST_F(SimulatorTest, WithheldTokensDoNotHideAnOutage) {
   for (const uint64_t seed : {4'270'211'441ULL, 4'270'213'625ULL, 4'270'215'227ULL})
     RunEventOrders(seed);
+}
+
+// Device 1 loses its share of a block that no session uses, so the share is not repaired. A
+// follow-up finds the block on k + f connected devices, of which one sends a malformed reply.
+TEST_F(SimulatorTest, KnownIssueUnrepairedIdleBlockIsRecomputedWithinTheFaultBudget) {
+  const std::string violation = FindViolationInEventOrders(GenerateScenario(270'416'094), 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "tokens within the fault budget");
+}
+
+// The owner recomputes 150 rows and loses them again between two heartbeats. Its reported position
+// does not decrease, so the progress clock credits each repetition like a first recomputation.
+TEST_F(SimulatorTest, KnownIssueRowsLostBetweenHeartbeatsDelayThePauseReport) {
+  Scenario scenario = GenerateScenario(7'270'416'365);
+  // A longer refusal_timeout lets more event orders reach the 20 s of the pause check.
+  scenario.refusal_timeout = 30s;
+  const std::string violation = FindViolationInEventOrders(scenario, 40);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "the station reports no pause");
 }
 
 TEST_F(SimulatorTest, SeedsReplayExactly) {

@@ -1,6 +1,7 @@
 // Refusals of requests that do not advance, through whole request logs in virtual time.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/control/log/log_fixture.h"
 
@@ -54,6 +55,17 @@ TEST_F(ProgressClockTest, StationReportsAPauseFromTheSecondRecomputation) {
   EXPECT_THAT(GetLog(1).GetStationStatus().pause_reason, ::testing::HasSubstr("has advanced"));
   ComputeRows(950, 1050);
   EXPECT_EQ(GetLog(1).GetStationStatus().pause_reason, "");
+}
+
+// The same number of recomputed rows, but each 50 are lost again before the next heartbeat.
+TEST_F(ProgressClockTest, KnownIssueRowsLostBetweenHeartbeatsCountAsProgress) {
+  StartPrompt();
+  ComputeRows(0, 1000);
+  for (int count = 0; count < 38; ++count) ComputeRows(0, 50);
+  ASSERT_FALSE(IsRefused());
+  const std::string pause_reason = GetLog(1).GetStationStatus().pause_reason;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(pause_reason, ::testing::HasSubstr("has advanced")),
+                          "has advanced");
 }
 
 TEST_F(ProgressClockTest, FewRecomputedRowsAfterAPowerCutDoNotHideThePause) {
