@@ -558,6 +558,8 @@ One file for each bug: who found it, its cause, the fix with its cost, and its t
 - [long-gaps-on-overloaded-host](long-gaps-on-overloaded-host.md): Token gaps above 5 s beside a flapping link or a paused store member (open)
 - [partition-triples-hold-time](partition-triples-hold-time.md): One partition can still triple the hold time (open)
 - [short-outages-refuse-required-audit](short-outages-refuse-required-audit.md): Separate short outages added up to the refusal of a required audit
+- [idle-block-is-recomputed-within-budget](idle-block-is-recomputed-within-budget.md): An unrepaired idle block is recomputed within the fault budget (open)
+- [rows-lost-between-heartbeats-delay-pause](rows-lost-between-heartbeats-delay-pause.md): Rows that are lost between two heartbeats delay the station's pause report (open)
 
 ## Authority was checked once, against a stale copy
 
