@@ -1,5 +1,6 @@
 """Fixtures for models, real stations and a browser. CODEDLM_BINARY selects the build."""
 
+import re
 import shutil
 import tempfile
 from contextlib import ExitStack
@@ -100,3 +101,9 @@ def page(browser):
         new_page.on("request", lambda call: "//127.0.0.1:" in call.url or problems.append(call.url))
         yield new_page
     assert problems == []
+
+
+@pytest.fixture
+def unsanitized_binary():
+    if re.search(rb"__[at]san_init", Path(get_binary_path()).read_bytes()):
+        pytest.skip("a sanitizer's shadow memory exceeds the limits of address space and RSS")

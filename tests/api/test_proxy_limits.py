@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import resource
 import signal
 import ssl
@@ -149,12 +148,6 @@ def test_low_descriptor_limit_lowers_the_number_of_open_requests(cleanups):
 
 def test_default_descriptor_limit_of_linux_allows_256_open_requests(cleanups):
     check_open_request_limit(cleanups, descriptor_count=4096, expected_count=256)
-
-
-@pytest.fixture
-def unsanitized_binary():
-    if re.search(rb"__[at]san_init", Path(get_binary_path()).read_bytes()):
-        pytest.skip("a sanitizer's shadow memory exceeds the limits of address space and RSS")
 
 
 @contextmanager

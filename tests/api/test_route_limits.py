@@ -45,6 +45,7 @@ def read_peak_megabytes(node):
     return node.process.read_memory_bytes("VmHWM") / 1e6
 
 
+@pytest.mark.usefixtures("unsanitized_binary")
 def test_pieces_of_the_largest_text_fit_into_a_boards_spare_memory(station):
     body = json.dumps({"content": "\u1200" * 699_000, "with_pieces": True}, ensure_ascii=False)
     start_megabytes = reset_peak_megabytes(station.coordinators[0])

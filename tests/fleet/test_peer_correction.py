@@ -55,6 +55,17 @@ def test_proxy_reads_a_correction_at_a_peer(tiny_model, tmp_path, monkeypatch):
             assert call_api(client, "GET", f"/v1/requests/{correction_id}").status == 200
 
 
+def wait_for_record(client, path):
+    """Returns the first record that a station gives after its restart."""
+
+    def fetch_record():
+        reply = call_api(client, "GET", path)
+        assert reply.status in (200, 503)
+        return reply.status == 200 and reply.body
+
+    return wait_until(fetch_record, "the restarted station serves the record")
+
+
 @pytest.fixture
 def continued_answer(tiny_model, tmp_path, monkeypatch):
     """Yields once the home station has its own copy of an answer that its peer has finished."""
@@ -76,7 +87,7 @@ def continued_answer(tiny_model, tmp_path, monkeypatch):
             assert chunks[-1].computed_at == ["north", "south"]
             path = f"/v1/requests/{chunks[0].id}"
             restore_power(north)
-            assert home.fetch_json(path)["computed_at"] == ["north"]
+            assert wait_for_record(home, path)["computed_at"] == ["north"]
             yield home, south, ApiClient(str(proxy.base_url).removesuffix("/v1/"), key), path
 
 
@@ -85,7 +96,7 @@ def test_proxy_gives_no_record_of_another_copy(continued_answer):
     cut_power(peer_station)
     assert call_api(client, "GET", path).status == 503
     restore_power(peer_station)
-    assert client.fetch_json(path)["computed_at"] == ["north", "south"]
+    assert wait_for_record(client, path)["computed_at"] == ["north", "south"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the proxy keeps no durable state")
