@@ -148,6 +148,7 @@ These describe the engine of version 0.1.0, which streamed rounds replaced:
 - [simulator](simulator.md): the deterministic simulator
 - [test-suite](test-suite.md): fitting 2 cores, and fault tests without timing
 - [closing-checks](closing-checks.md): seeds, mutations, sanitizers, fuzzers and packages on the last commits of 0.5.0
+- [closing-checks-0.6.0](closing-checks-0.6.0.md): the same checks for 0.6.0, and what its fixes cost
 - [promise-check](promise-check.md): the independent check of the promises
 - [merged-lanes-check](merged-lanes-check.md): An independent check of merged lanes, the narrow cache and the TLS records
 - [independent-tests](independent-tests.md): what the testers before version 0.4.0 tried, and what nobody has run

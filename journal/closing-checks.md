@@ -1,5 +1,6 @@
 # The closing checks of version 0.5.0
 
+The states below are those of that version.
 A developer (a model) ran these on a shared 32-core Xeon virtual machine, at a load average of 100 to 190. The last product commit is e12498f1. Its only product change since 6df61465 is
 the [fix of a hang](bugs/residency-wait-never-ends.md) that these checks found, and most checks were not repeated on it. The [promise check](promise-check.md) has its own entry.
 
